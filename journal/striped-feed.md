@@ -1,8 +1,6 @@
 # A striped feed
 
-**State: not merged.** [variants/striped-feed.patch](variants/striped-feed.patch) replaces the feed tree by eight stripes. Near the links' limit it keeps
-simulated mirrors current where the tree does not, but [four tests fail](#failing-tests) and it is larger than the tree.
-It applies to the commit that last changed it, and to later ones with `git apply --3way`. It includes the new text of `docs/sync.md`.
+Eight stripes have replaced the feed tree, which is last in commit `ba1bccce`.
 
 ## The problem
 

@@ -153,6 +153,13 @@ fn draw_behaviors(plan: &Plan, node: NodeId) -> Vec<BehaviorWindow> {
     });
     // This one needs checkpoints of thousands of updates.
     candidates.retain(|&behavior| behavior != Behavior::JunkSketches);
+    // These need more mirrors than a plan has, or no stripe has a relay to attack.
+    candidates.retain(|behavior| {
+        !matches!(
+            behavior,
+            Behavior::DripStripe | Behavior::WithholdStripe | Behavior::TakeStripeSlots
+        )
+    });
     // Simulated clients make no HTTP requests.
     candidates.retain(|&behavior| behavior != Behavior::StaleAnswers);
     candidates.retain(|behavior| !Behavior::OF_RELAYS.contains(behavior));

@@ -98,7 +98,7 @@ impl EventReceiver {
 #[cfg(test)]
 mod tests {
     use quorumsync_types::{
-        AuthorityIndex, ConsensusChannel, ConsensusMessage, DataRequest, Lease, SyncMessage,
+        AuthorityIndex, ConsensusChannel, ConsensusMessage, DataRequest, Lease, Stripe, SyncMessage,
     };
 
     use super::*;
@@ -109,7 +109,7 @@ mod tests {
         let messages = [
             Message::Probe { nonce: 1 },
             Message::Consensus(ConsensusMessage { epoch: 0, channel, payload: Default::default() }),
-            Message::Sync(SyncMessage::Unsubscribe),
+            Message::Sync(SyncMessage::Unsubscribe(Stripe::FIRST)),
             Message::Sync(SyncMessage::Request(DataRequest::SnapshotOffer)),
         ];
         for last in &messages {

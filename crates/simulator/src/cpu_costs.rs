@@ -47,7 +47,7 @@ pub(crate) fn estimate_sending(byte_count: usize) -> Duration {
 
 /// Includes the verification of a message.
 pub(crate) fn estimate_event(event: &NetworkEvent) -> Duration {
-    use SyncMessage::{Chunk, Feed, SnapshotPart, Updates, Window};
+    use SyncMessage::{Chunk, Feed, Frames, SnapshotPart, Updates, Window};
     let Envelope { message, byte_count, .. } = match event {
         NetworkEvent::Connected { .. } => return Duration::from_nanos(HANDSHAKE),
         NetworkEvent::Disconnected { .. } | NetworkEvent::Receiving { .. } => {
@@ -57,7 +57,7 @@ pub(crate) fn estimate_event(event: &NetworkEvent) -> Duration {
     };
     let (fixed, per_update) = match message {
         Message::Sync(Chunk(_) | SnapshotPart { .. }) => (0, CHUNK_HASH_PER_UPDATE),
-        Message::Sync(Feed(_) | Updates(_)) => {
+        Message::Sync(Feed(_) | Frames { .. } | Updates(_)) => {
             (SIGNATURE_CHECK, DIGEST_PER_UPDATE + CHUNK_HASH_PER_UPDATE)
         }
         Message::Sync(Window(window)) => {

@@ -72,7 +72,7 @@ fn run_plan(plan: &HerdPlan) -> Vec<ReplicaReport> {
 /// Runs the warm-up alone, which forms the same trees as in any other run of `seed`.
 fn list_feed_parents(seed: u64) -> Vec<NodeId> {
     let reports = run_plan(&HerdPlan { time_limit: Duration::ZERO, ..create_plan(seed) });
-    reports.iter().filter_map(|report| report.feed_parent).collect()
+    reports.iter().flat_map(|report| report.feed_parents.clone()).collect()
 }
 
 /// Returns the longest time from a certificate until an unaffected mirror has stored its checkpoint.

@@ -2,7 +2,9 @@
 
 use std::{num::NonZeroU64, sync::Arc};
 
-use quorumsync_types::{Chunk, Contact, EraTable, FeedBatch, FeedFrame, Identity, MirrorId};
+use quorumsync_types::{
+    Chunk, Contact, EraTable, FeedBatch, FeedFrame, Identity, MirrorId, encoded_len,
+};
 use quorumsync_wire::Codec;
 
 /// The fixed inputs of a [`crate::SyncMachine`].
@@ -44,6 +46,11 @@ impl UpdatePadding {
     /// Returns the bytes of the updates of `batch`.
     pub fn measure_batch(self, batch: &FeedBatch) -> usize {
         batch.count_bytes() + self.0 * batch.updates.len()
+    }
+
+    /// Returns the bytes that `frame` takes on a link.
+    pub fn measure_frame(self, frame: &FeedFrame) -> usize {
+        encoded_len(frame) + self.sum_over_frame(frame)
     }
 
     /// Returns what the updates of `frame` add to its encoding.

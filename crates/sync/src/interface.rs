@@ -25,7 +25,7 @@ pub enum Command {
     /// write queue is full, so the caller repeats the command until they are stored.
     StoreCheckpoint(VerifiedWindow, Vec<VerifiedChunk>),
     ObserveCertificate(VerifiedCertificate),
-    /// Sends updates down the feed tree of which this authority is the root.
+    /// Sends updates to the children of this authority in their stripe of the feed.
     PublishFeed(FeedBatch),
     ReportEvidence(VerifiedEvidence),
     ReportIncident(Incident),

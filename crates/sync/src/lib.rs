@@ -9,7 +9,7 @@
 //! | `peers` | chooses and polls peers |
 //! | `fetch` | downloads manifests, chunks and snapshots through one request table |
 //! | `serve` | answers other replicas through one upload scheduler |
-//! | `live` | prefetches updates through a relay tree, and corrects them with an IBLT |
+//! | `live` | prefetches updates through a striped feed, and corrects them with an IBLT |
 //! | `freshness` | establishes that no later checkpoint was certified |
 //! | `continuity` | tells when this process may be an old memory image |
 //! | `eras` | exchanges and saves the chain of committees |

@@ -21,8 +21,7 @@ pub(crate) enum Mode {
     Live,
     /// Behind, but within the feed horizon: the feed supplies new checkpoints while the gap closes.
     Recovering,
-    /// Without a feed, until the replica is within a quarter of the horizon, or three at the largest
-    /// deficit, or stops gaining.
+    /// Without a feed, until the replica is within three quarters of the horizon, or stops gaining.
     CatchingUp,
 }
 
@@ -111,8 +110,8 @@ impl Progress {
     pub fn raise_target(&mut self, number: CheckpointNumber) {
         self.target = self.target.max(number);
         let lag = self.target.0 - self.get_base().number.0;
-        // Chunks alone may never close the gap, and a feed does not count against a server's budget.
-        let max_lag = TUNING.feed_horizon / 4 * if self.is_deficit_at_cap() { 3 } else { 1 };
+        // The stripes need over a second to find their parents.
+        let max_lag = TUNING.feed_horizon * 3 / 4;
         self.mode = match self.mode {
             _ if lag <= RECENT_CHECKPOINT_COUNT && self.snapshot.is_none() => Mode::Live,
             Mode::CatchingUp if self.needs_feed_to_gain(lag) => {

@@ -73,11 +73,8 @@ pub(crate) struct Tuning {
     pub urgent_weight_factor: f64,
     /// The share of the ledger's rate that an authority serves at any delay. A mirror serves half as much.
     pub min_rate_share: f64,
-    /// One stream's rate raises that minimum, but only up to this share of the measured uplink.
-    pub min_rate_uplink_share: f64,
-    /// Unless a feed takes more than that share, the limit is at least this many bytes per second, since
-    /// small frames, and replies on a long path, show little of the uplink.
-    pub unmeasured_min_rate: f64,
+    /// The minimum in bytes per second on a ledger that grows slowly, unless the feed children are late.
+    pub idle_min_rate: f64,
     /// The requests that one peer may have queued on one lane.
     pub max_queued_requests: usize,
     pub max_running_reads: usize,
@@ -96,24 +93,24 @@ pub(crate) struct Tuning {
     // Live
     /// A mirror that is more checkpoints behind than this has no use for the feed.
     pub feed_horizon: u64,
-    /// Each child costs one live rate of uplink.
-    pub max_feed_children: usize,
-    /// Only uplinks that feed a single child make a tree this deep.
-    pub max_feed_depth: usize,
-    /// A child gets no frames while its acknowledgements are later than this.
-    pub max_feed_delay: Duration,
+    /// The most that a node sends to children, in percent of the feed.
+    pub max_feed_load: u16,
+    /// Only a stripe that carries most of the ledger gets this deep.
+    pub max_feed_depth: u8,
+    /// The checkpoints that a parent sends beyond the last acknowledged one and two round trips.
+    pub feed_window: usize,
+    /// A stripe that is still missing this long after its certificate is fetched elsewhere.
+    pub stripe_deadline: Duration,
     /// Batches share a frame, and so a signature, for this long.
     pub frame_delay: Duration,
-    /// The longest wait for a parent in the zone before a new mirror subscribes to an authority.
-    pub max_root_delay: Duration,
+    /// A new mirror waits up to this long for a parent in its zone, and twice as long outside its home stripe.
+    pub root_delay: Duration,
     /// A parent is replaced after this many checkpoints in a row that its feed failed to supply.
     pub max_feed_failures: u32,
-    /// Bounds the prefetched updates.
+    /// Bounds the prefetched updates, and the frames that are kept for replay.
     pub pool_bytes: RangeInclusive<u64>,
-    /// How long frames are kept for a subscriber that changes its parent, and a late feed is awaited.
+    /// How long a lagging mirror waits for a peer, and a parent for an acknowledgement.
     pub feed_timeout: Duration,
-    /// Leaves room for new frames in the transport's send queue.
-    pub max_replay_bytes: usize,
     /// A transfer of fewer bytes costs less time than another exchange.
     pub large_transfer_bytes: u64,
     /// The rate that reconciliation timeouts assume, in bytes per second.
@@ -185,8 +182,7 @@ pub(crate) const TUNING: Tuning = Tuning {
     min_weight: 1.0 / 16.0,
     urgent_weight_factor: 8.0,
     min_rate_share: 0.5,
-    min_rate_uplink_share: 0.125,
-    unmeasured_min_rate: 640e3,
+    idle_min_rate: 640e3,
     max_queued_requests: 512,
     max_running_reads: 8,
     max_running_archive_reads: 32,
@@ -197,15 +193,15 @@ pub(crate) const TUNING: Tuning = Tuning {
     control_message_tokens: 40,
 
     feed_horizon: 80,
-    max_feed_children: 2,
+    max_feed_load: 250,
     max_feed_depth: 16,
-    max_feed_delay: from_ms(500),
+    feed_window: 3,
+    stripe_deadline: from_ms(600),
     frame_delay: from_ms(50),
-    max_root_delay: from_ms(2_000),
+    root_delay: from_ms(400),
     max_feed_failures: 3,
     pool_bytes: 64 << 20..=256 << 20,
     feed_timeout: from_ms(1_000),
-    max_replay_bytes: 28 << 20,
     large_transfer_bytes: 1 << 20,
     min_reconciliation_rate: 2e6,
 

@@ -54,10 +54,6 @@ impl CertifiedCheckpoint {
             .map(|manifest_index| Self { window: window.clone(), manifest_index })
     }
 
-    pub fn window(&self) -> &VerifiedWindow {
-        &self.window
-    }
-
     pub fn manifest(&self) -> &Manifest {
         &self.window.manifests()[self.manifest_index]
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use quorumsync_types::testing::TestLedger;
 use quorumsync_types::{
     AuthorityIndex, AuthorityMessage, CheckpointNumber, EraNumber, Holdings, Identity,
-    ManifestWindow, Message, NodeId, Now, PollReply, SyncMessage,
+    ManifestWindow, Message, NodeId, Now, PollReply, Stripe, SyncMessage,
 };
 use quorumsync_wire::Codec;
 use rand_chacha::ChaCha8Rng;
@@ -33,8 +33,8 @@ pub(super) struct Context {
     pub stored_through: CheckpointNumber,
     /// The last window that the node sent, or received from an honest peer.
     pub latest_window: Option<Box<ManifestWindow>>,
-    /// The peers to whose feed the node itself is subscribed.
-    pub feed_parents: BTreeSet<NodeId>,
+    /// The stripes to which the node itself is subscribed.
+    pub feed_parents: BTreeSet<(NodeId, Stripe)>,
     /// Whether any peer has listed this node as an offender.
     pub is_proven_faulty: bool,
     /// How much later than the node intends its proposals leave.
@@ -130,11 +130,12 @@ impl Context {
     /// `message` is one that the node sends.
     pub fn observe_subscription(&mut self, recipients: &[NodeId], message: &Message) {
         match message {
-            Message::Sync(SyncMessage::Subscribe(_) | SyncMessage::Preempt(_)) => {
-                self.feed_parents.extend(recipients)
+            Message::Sync(SyncMessage::Subscribe(request)) => {
+                self.feed_parents.extend(recipients.iter().map(|&peer| (peer, request.stripe)))
             }
-            Message::Sync(SyncMessage::Unsubscribe) => {
-                self.feed_parents.retain(|parent| !recipients.contains(parent));
+            Message::Sync(SyncMessage::Unsubscribe(stripe)) => {
+                self.feed_parents
+                    .retain(|(peer, other)| other != stripe || !recipients.contains(peer));
             }
             _ => {}
         }
@@ -158,8 +159,8 @@ impl Context {
                     holdings: Holdings { stored_through, .. }, ..
                 }),
             ) if is_own => self.stored_through = *stored_through,
-            Message::Sync(SyncMessage::FeedPath(path)) if path.is_empty() => {
-                self.feed_parents.remove(&sender);
+            Message::Sync(SyncMessage::FeedEnd(stripe)) => {
+                self.feed_parents.remove(&(sender, *stripe));
             }
             Message::Authority(AuthorityMessage::Have(have)) if is_own => {
                 self.stored_through = have.progress.certified_through;

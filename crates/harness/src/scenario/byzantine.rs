@@ -64,6 +64,12 @@ pub enum Behavior {
     TakeFeedSlots,
     /// As the root of a feed, omits a few updates, and serves sketches whose difference is too large.
     JunkSketches,
+    /// Delays one stripe of the feed until just before its deadline.
+    DripStripe,
+    /// Drops the frames of one stripe of the feed, and reports them as sent.
+    WithholdStripe,
+    /// Occupies every slot in one stripe of the feed, and offers none in it.
+    TakeStripeSlots,
     /// Relays no probe, and signs and echoes no root.
     DropProbes,
     /// Relays, signs and echoes late.

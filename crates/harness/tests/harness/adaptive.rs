@@ -124,11 +124,22 @@ impl Attacker {
     }
 }
 
+fn create_position(depth: u8) -> StripePosition {
+    let [start, end] = [CheckpointNumber::GENESIS; 2];
+    StripePosition { stripe: Stripe::FIRST, start, end, depth }
+}
+
 fn create_holdings(stored_through: u64, feed_depth: Option<u8>) -> SyncMessage {
     let stored_through = CheckpointNumber(stored_through);
     SyncMessage::Holdings(Holdings {
         stored_through,
-        feed_offer: feed_depth.map(|depth| FeedOffer { depth, occupant_priority: None }),
+        feed_offer: feed_depth
+            .map(|depth| FeedOffer {
+                max_load: 100,
+                positions: vec![create_position(depth)],
+                ..FeedOffer::default()
+            })
+            .map(Box::new),
         ..Holdings::default()
     })
 }
@@ -214,13 +225,14 @@ fn minimum_upload_settles_near_the_deadline_of_its_victim() {
 #[test]
 fn feed_slots_are_taken_when_advertised_and_never_released() {
     let mut attacker = Attacker::new(Behavior::TakeFeedSlots);
-    let subscription = || vec![SyncMessage::Subscribe(None)];
+    let subscription = || vec![SyncMessage::Subscribe(Box::new(FeedRequest::new(Stripe::FIRST)))];
+    let marker = SyncMessage::FeedMarker { position: create_position(1), nonce: 7 };
     for (message, expected, is_delivered) in [
         (create_holdings(1, None), vec![], true),
         (create_holdings(1, Some(1)), subscription(), true),
-        (SyncMessage::FeedPath(vec![]), vec![], true),
+        (SyncMessage::FeedEnd(Stripe::FIRST), vec![], true),
         (create_holdings(1, Some(1)), subscription(), true),
-        (SyncMessage::FeedPath(vec![AUTHORITY_0, MIRROR_0]), vec![], false),
+        (marker, vec![SyncMessage::Ack { lane: Lane::Live, nonce: 7 }], false),
         (create_holdings(1, Some(1)), vec![], true),
     ] {
         attacker.delivered_count = 0;
@@ -228,7 +240,7 @@ fn feed_slots_are_taken_when_advertised_and_never_released() {
         assert_eq!(attacker.advance_time(10 * STEP, MIRROR_0), expected, "{message:?}");
         assert_eq!(attacker.delivered_count == 1, is_delivered, "{message:?}");
     }
-    attacker.send_message(MIRROR_0, SyncMessage::Unsubscribe);
+    attacker.send_message(MIRROR_0, SyncMessage::Unsubscribe(Stripe::FIRST));
     attacker.send_message(MIRROR_0, create_holdings(1, Some(2)));
     assert_eq!(attacker.advance_time(STEP, MIRROR_0), [create_holdings(1, None)]);
 }

@@ -165,4 +165,6 @@ define_attack_tests! {
 // Not part of `combined`: they stay within the protocol, and a banned node is not served.
 define_attack_tests! {
     adaptive = ADAPTIVE_BEHAVIORS,
+    drip_stripe = &[DripStripe, TakeStripeSlots],
+    withhold_stripe = &[WithholdStripe, TakeStripeSlots],
 }

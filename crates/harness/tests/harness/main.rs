@@ -18,5 +18,6 @@ mod run;
 mod sandbox;
 mod scenario;
 mod slowdown;
+mod stripes;
 mod unaided_herd;
 mod workload;

@@ -23,7 +23,7 @@ fn simulate_without_feed(max_cpu_wait_ms: u64, duration: Duration) -> Vec<Replic
     let reports = run_herd_simulation(&plan, &|context| {
         Box::new(Adversary::with_fixed_fault(context, switch.clone()))
     });
-    assert!(reports.iter().all(|report| report.feed_parent.is_none()));
+    assert!(reports.iter().all(|report| report.feed_parents.is_empty()));
     reports
 }
 

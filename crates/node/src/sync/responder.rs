@@ -122,6 +122,8 @@ impl Responder {
             DataRequest::Updates { checkpoint, ref digests } => self
                 .load_checkpoint(checkpoint)?
                 .and_then(|hashed| self.sign_updates(checkpoint, &hashed.updates, digests)),
+            // The machine serves these from memory.
+            DataRequest::Frames { .. } => None,
             DataRequest::Evidence { offender } => self.find_evidence(offender),
             DataRequest::Outcomes { checkpoint } => Some(SyncMessage::Outcomes {
                 checkpoint,

@@ -16,7 +16,7 @@ use crate::task::propagate_panic;
 const JOB_SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 
 enum TaskResult {
-    Completed(Completion),
+    Completed(Box<Completion>),
     Flushed(FlushTarget),
 }
 
@@ -59,7 +59,7 @@ impl StoreTasks {
                 Completion::ChunksWritten(report) => report.times = times,
                 _ => {}
             }
-            Ok(TaskResult::Completed(completion))
+            Ok(TaskResult::Completed(Box::new(completion)))
         });
     }
 
@@ -69,7 +69,7 @@ impl StoreTasks {
             match propagate_panic(result).await? {
                 TaskResult::Completed(completion) => {
                     self.start_flushes();
-                    return Ok(completion);
+                    return Ok(*completion);
                 }
                 // This starts no other flush, so one that fails on a full disk is not retried in a loop.
                 TaskResult::Flushed(target) => self.is_flushing[target as usize] = false,

@@ -7,7 +7,7 @@ use quorumsync_types::{
     AccountId, AuthorityIndex, CheckpointHeader, CheckpointNumber, ChunkPosition, Cut, CutEntry,
     FeedBatch, Genesis, Manifest, Message, Operation, SyncMessage, Update, UpdateId, VerifiedChunk,
     VerifiedWindow, compute_chunk_list_root, describe_chunks, encode, encoded_len, pack_chunks,
-    testing::{TestLedger, create_feed_batch},
+    testing::{TestLedger, create_owned_feed_batch},
 };
 
 use super::{HERD_WARM_UP, HerdPlan, snapshots::Snapshots};
@@ -144,6 +144,11 @@ impl Chain {
             Message::Sync(SyncMessage::Feed(frame)) => {
                 return encoded_len(message) + self.update_padding.sum_over_frame(&frame.body);
             }
+            Message::Sync(SyncMessage::Frames { frames, .. }) => {
+                let paddings =
+                    frames.iter().map(|frame| self.update_padding.sum_over_frame(&frame.body));
+                return encoded_len(message) + paddings.sum::<usize>();
+            }
             Message::Sync(SyncMessage::Window(window)) => {
                 return window.manifests.len() * CUT_BYTES;
             }
@@ -168,7 +173,12 @@ impl Chain {
             descriptor.byte_count = descriptor.update_count * self.update_bytes as u32;
         }
         let batch_indexes = 0..BATCHES_PER_CHECKPOINT.min(updates.len());
-        let (batches, entries) = batch_indexes.map(|index| create_batch(&updates[index..])).unzip();
+        // The authorities take turns, as their streams do.
+        let first_turn = self.checkpoints.len() * BATCHES_PER_CHECKPOINT;
+        let owners = self.ledger.eras.get_committee().indexes().collect::<Vec<_>>();
+        let get_owner = |index: usize| owners[(first_turn + index) % owners.len()];
+        let (batches, entries) =
+            batch_indexes.map(|index| create_batch(get_owner(index), &updates[index..])).unzip();
         let cut = Cut { entries, ..Cut::default() };
         let header = CheckpointHeader {
             number: parent.number.next(),
@@ -198,12 +208,12 @@ fn create_update(ledger: &TestLedger, nonce: u64) -> Update {
 }
 
 /// Takes the first of `updates`, and every [`BATCHES_PER_CHECKPOINT`]th after it.
-fn create_batch(updates: &[Update]) -> (FeedBatch, CutEntry) {
+fn create_batch(owner: AuthorityIndex, updates: &[Update]) -> (FeedBatch, CutEntry) {
     let updates = updates.iter().step_by(BATCHES_PER_CHECKPOINT).cloned().collect();
-    let batch = create_feed_batch(0, updates);
+    let batch = create_owned_feed_batch(owner, 0, updates);
     let entry = CutEntry {
         digest: batch.commitment,
-        owner: AuthorityIndex(0),
+        owner,
         update_count: batch.updates.len() as u32,
         byte_count: batch.count_bytes() as u32,
         expires_at_ms: u64::MAX,

@@ -29,7 +29,7 @@ pub struct ReplicaReport {
     /// Withdrawals of requests, and repeated requests for a chunk, after the warm-up.
     pub retry_count: u64,
     /// At the end of the simulation.
-    pub feed_parent: Option<NodeId>,
+    pub feed_parents: Vec<NodeId>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -183,6 +183,11 @@ impl Measurements {
             }
             SyncMessage::Feed(frame) => {
                 let updates = frame.body.batches.iter().flat_map(|batch| &batch.updates);
+                self.count_updates(updates.map(|update| update.id().nonce), chain)
+            }
+            SyncMessage::Frames { frames, .. } => {
+                let batches = frames.iter().flat_map(|frame| &frame.body.batches);
+                let updates = batches.flat_map(|batch| &batch.updates);
                 self.count_updates(updates.map(|update| update.id().nonce), chain)
             }
             SyncMessage::Updates(reply) => {

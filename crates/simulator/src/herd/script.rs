@@ -43,9 +43,14 @@ pub fn run_herd_simulation(
     let mut simulation = Simulation::new(plan, ledger, workload);
     run_script(&mut simulation).unwrap_or_else(|violation| panic!("{violation}"));
     let hosts = simulation.workload.measurements.into_iter().zip(simulation.hosts);
-    let mut reports = Vec::from_iter(hosts.map(|(measurements, host)| ReplicaReport {
-        feed_parent: host.process.and_then(|process| process.sync.machine.get_status().feed_parent),
-        ..measurements.report
+    let mut reports = Vec::from_iter(hosts.map(|(measurements, host)| {
+        ReplicaReport {
+            feed_parents: (host.process.iter())
+                .flat_map(|process| process.sync.machine.get_status().feed_parents)
+                .flatten()
+                .collect(),
+            ..measurements.report
+        }
     }));
     compute_floors(herd, &mut reports);
     reports

@@ -36,8 +36,8 @@ pub(super) fn log_second(simulation: &HerdSimulation, time: Duration) {
             (traffic.copied().unwrap_or_default(), certified.0 - status.stored_through.0);
         tracing::debug!(
             target: TRACE_TARGET,
-            "{second:>4} s {} in zone {}: lag {lag}, behind {:?}, parent {:?}, {} children, {traffic:?}",
-            host.plan.node, host.plan.zone, status.behind, status.feed_parent, status.feed_child_count,
+            "{second:>4} s {} in zone {}: lag {lag}, behind {:?}, parents {}, {} children, {traffic:?}",
+            host.plan.node, host.plan.zone, status.behind, describe_parents(&status), status.feed_child_count,
         );
         if host.plan.node.is_authority() {
             authority_traffic = authority_traffic + traffic;
@@ -58,7 +58,7 @@ pub(super) fn log_second(simulation: &HerdSimulation, time: Duration) {
         target: TRACE_TARGET,
         mirrors = mirrors.len(),
         current = sum_values(|node| node.report.reads.last().is_some_and(|read| read.1).into()),
-        fed = sum_values(|node| node.status.feed_parent.is_some().into()),
+        fed = sum_values(|node| node.status.feed_parents.iter().all(Option::is_some).into()),
         lag = ?list_quantiles(|node| node.lag),
         in_mbit_s = ?list_quantiles(|node| node.traffic.received / BYTES_PER_MBIT),
         out_mbit_s = ?list_quantiles(|node| node.traffic.sent / BYTES_PER_MBIT),
@@ -70,4 +70,10 @@ pub(super) fn log_second(simulation: &HerdSimulation, time: Duration) {
         penalties = sum_values(|node| node.report.honest_penalty_count),
         "{second:>4} s",
     );
+}
+
+fn describe_parents(status: &SyncStatus) -> String {
+    let names =
+        status.feed_parents.iter().map(|parent| parent.map_or("-".into(), |id| id.to_string()));
+    Vec::from_iter(names).join(" ")
 }

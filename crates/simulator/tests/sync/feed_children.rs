@@ -1,6 +1,8 @@
 //! What a mirror can gain by occupying a feed slot.
 
-use quorumsync_types::{CheckpointNumber, DataRequest, Message, NodeId, SyncMessage, UpdateDigest};
+use quorumsync_types::{
+    CheckpointNumber, DataRequest, FeedRequest, Message, NodeId, Stripe, SyncMessage, UpdateDigest,
+};
 
 use crate::{
     Fault, MILLISECOND, SECOND, authority, cluster::Cluster, evidence::create_proof, mirror,
@@ -14,7 +16,10 @@ fn occupy_feed_slots(cluster: &mut Cluster, child: NodeId, parents: &[NodeId]) {
     cluster.impersonate_node(child);
     cluster.run_for(10 * MILLISECOND);
     for &parent in parents {
-        cluster.send_message(child, parent, Message::Sync(SyncMessage::Subscribe(None)));
+        for stripe in Stripe::list_all() {
+            let request = SyncMessage::Subscribe(Box::new(FeedRequest::new(stripe)));
+            cluster.send_message(child, parent, Message::Sync(request));
+        }
     }
     cluster.run_for(100 * MILLISECOND);
 }

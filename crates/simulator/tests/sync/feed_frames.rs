@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use quorumsync_types::{FeedBatch, FeedFrame, IncidentKind, Message, NodeId, Signed, SyncMessage};
+use quorumsync_types::{
+    FeedBatch, FeedFrame, IncidentKind, Message, NodeId, Signed, Stripe, SyncMessage,
+};
 use rand::Rng;
 
 use crate::{
@@ -66,7 +68,11 @@ fn one_wrong_update_in_a_frame_of_any_size_or_time_is_proven_to_every_node() {
         let mut cluster = Cluster::start_with_feed(4, 1);
         let root = cluster.get_status(mirror(0)).feed_parent.unwrap();
         if is_late {
-            cluster.send_message(root, mirror(0), Message::Sync(SyncMessage::FeedPath(Vec::new())));
+            cluster.send_message(
+                root,
+                mirror(0),
+                Message::Sync(SyncMessage::FeedEnd(Stripe::FIRST)),
+            );
         }
         let frame = create_wrong_frame(&mut cluster, root, update_count);
         send_frame(&mut cluster, root, frame);

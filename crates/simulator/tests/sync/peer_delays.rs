@@ -105,7 +105,7 @@ fn assert_catch_up_despite_false_timestamps(link_rate: u32) {
     let mut cluster = Cluster::start(4, 4, 1);
     cluster.get_replica(HONEST).downlink_bytes_per_second = Some(link_rate);
     cluster.set_fault((1..4).map(authority), Fault::OfferNoFeed);
-    cluster.set_fault([authority(0)], Fault::FalseMarkerTimes);
+    cluster.set_fault([authority(0)], Fault::FalseMarkers);
     for outage_index in 0..2 {
         cluster.stop_node(HONEST);
         cluster.run_load(70, 500);

@@ -1,6 +1,6 @@
 //! How the feed resumes after a change of parent.
 
-use quorumsync_types::{Message, NodeId, SyncMessage};
+use quorumsync_types::{FeedRequest, Message, NodeId, Stripe, SyncMessage};
 
 use crate::{Fault, MILLISECOND, SECOND, authority, cluster::Cluster, mirror};
 
@@ -50,14 +50,20 @@ fn parent_without_frames_to_relay_is_kept() {
 #[test]
 fn frame_is_replayed_once_per_peer_and_to_two_peers_at_most() {
     let mut cluster = Cluster::start_with_feed(3, 3);
+    // The first stripe then carries the whole ledger, so a node has room for two children in it.
+    cluster.run_load(40, 10);
     let root = cluster.get_status(cluster.find_busiest_root_relay()).feed_parent.unwrap();
+    *cluster.get_observations(root) = Default::default();
     (0..3).for_each(|id| cluster.impersonate_node(mirror(id)));
     cluster.run_for(10 * MILLISECOND);
     let batch = cluster.chain.create_batch(10);
     cluster.publish_batch(&batch);
     cluster.run_for(60 * MILLISECOND);
     for (id, expected_count) in [(0, 1), (0, 1), (1, 2), (2, 2)] {
-        for request in [SyncMessage::Subscribe(Some(batch.commitment)), SyncMessage::Unsubscribe] {
+        for request in [
+            SyncMessage::Subscribe(Box::new(FeedRequest::new(Stripe::FIRST))),
+            SyncMessage::Unsubscribe(Stripe::FIRST),
+        ] {
             cluster.send_message(mirror(id), root, Message::Sync(request));
             cluster.run_for(20 * MILLISECOND);
         }

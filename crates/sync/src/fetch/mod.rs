@@ -35,10 +35,10 @@ mod windows;
 
 use std::time::Duration;
 
+pub(crate) use hedging::RetryBudget;
 pub(crate) use item::{Item, Key, RUN_LENGTH, is_snapshot_part, list_run, locate_snapshot_part};
 pub(crate) use log_cache::LogCache;
 pub(crate) use missing::MissingChunks;
-pub(crate) use picker::DownloadLimit;
 use quorumsync_types::{
     CheckpointNumber, ChunkPosition, ChunkReply, DataRequest, IncidentKind, Lane, NodeId,
     VerifiedChunk,
@@ -51,7 +51,6 @@ pub(crate) use windows::WindowDemand;
 
 use self::{
     arrivals::Arrivals,
-    hedging::RetryBudget,
     link_probe::LinkProbes,
     lookahead::Lookahead,
     picker::Picker,
@@ -165,20 +164,6 @@ impl Fetcher {
         let is_useful =
             self.requests.is_bulk_download(state) && interval >= Duration::from_millis(2);
         interval.min(TUNING.live_delay_target / 4) * is_useful.into()
-    }
-
-    pub fn get_in_flight_bytes(&self) -> u64 {
-        self.requests.link().get_in_flight_bytes()
-    }
-
-    /// Returns the bytes per second of the fastest chunk since the last call.
-    pub fn take_reply_rate(&mut self) -> f64 {
-        std::mem::take(&mut self.requests.max_reply_rate)
-    }
-
-    /// The `limit` holds whatever the deficit.
-    pub fn limit_chunk_requests(&mut self, limit: Option<DownloadLimit>) {
-        self.picker.limit = limit;
     }
 
     pub fn has_request(&self, key: Key, peer: NodeId) -> bool {

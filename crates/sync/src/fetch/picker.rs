@@ -52,15 +52,6 @@ impl Importers {
     }
 }
 
-/// What a feed leaves of the link.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct DownloadLimit {
-    /// No chunk is requested while this many bytes are in flight.
-    pub max_bytes: u64,
-    /// No other peer is asked while this one is responsive, and not behind this replica.
-    pub source: Option<NodeId>,
-}
-
 #[derive(Debug)]
 pub(super) struct Picker {
     pub rng: ChaCha8Rng,
@@ -71,7 +62,6 @@ pub(super) struct Picker {
     pub is_link_limited: bool,
     /// Whether this catch-up has had a deficit, which shows that seeds are scarce however many there are.
     had_deficit: bool,
-    pub limit: Option<DownloadLimit>,
     /// The greatest pipeline depth that the link has had in either direction. It decays slowly.
     peak_depth: Meter,
 }
@@ -98,7 +88,6 @@ impl Picker {
             next_import_at: Duration::ZERO,
             is_link_limited: false,
             had_deficit: false,
-            limit: None,
             peak_depth: Meter::new(TUNING.long_period),
         }
     }
@@ -130,13 +119,6 @@ impl Picker {
             .collect();
         if state.progress.is_lagging() {
             remove_slow_remote_sources(state, requests, missing, &mut sources);
-        }
-        let is_parent = |&(peer, _): &(&Peer, Class)| {
-            Some(peer.id) == self.limit.and_then(|limit| limit.source)
-                && is_recent(peer.stored_through, state.progress.stored.number)
-        };
-        if sources.iter().any(is_parent) {
-            sources.retain(is_parent);
         }
         self.record_link_depth(requests.link(), now);
         let boost_bytes = self.compute_boost(state, requests);
@@ -298,9 +280,7 @@ impl Picker {
     /// whatever other peers hold of the link's limit.
     fn has_budget(&self, round: &Round, class: Class) -> bool {
         let (requests, state) = (&round.requests, round.state);
-        if self.limit.is_some_and(|limit| requests.link().get_in_flight_bytes() >= limit.max_bytes)
-            || requests.is_link_overloaded()
-        {
+        if requests.is_link_overloaded() {
             return false;
         }
         let used_bytes = requests.get_class_bytes(class);

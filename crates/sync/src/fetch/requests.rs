@@ -92,8 +92,6 @@ pub(super) struct RequestTable {
     pub replied_at: Duration,
     /// When the newest of the delivered chunks was requested.
     pub delivered_through: Duration,
-    /// Unlike the estimator's rate, it is a lower bound on the link's.
-    pub max_reply_rate: f64,
     /// The bytes per second of the fastest chunk, and when that stops counting.
     fastest_reply: (f64, Duration),
     /// When a request last became overdue.
@@ -371,9 +369,6 @@ impl RequestTable {
             if rate > self.get_fastest_reply_rate(now) {
                 self.fastest_reply = (rate, now + TUNING.long_period);
             }
-            self.max_reply_rate = self
-                .max_reply_rate
-                .max(rate * f64::from(request.sent_at >= state.clock.resumed_at));
         }
         let is_measurable = request.sent_at >= state.clock.resumed_at;
         if is_measurable && is_useful {

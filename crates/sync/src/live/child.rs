@@ -1,110 +1,154 @@
-//! Flow control for one feed child.
+//! Flow control for one child in one stripe.
 //!
-//! Frames in a send queue cannot be recalled, and a child that cannot wait for them downloads their
-//! updates twice. So the child acknowledges its feed, and gets no frames while it is late with that.
+//! Frames in a send queue cannot be recalled, and a child that changes its parent would receive them
+//! twice. So the child acknowledges each marker, and the log is read only a few markers beyond that.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    ops::Range,
+    time::Duration,
+};
 
-use quorumsync_types::{CheckpointNumber, SyncMessage};
+use quorumsync_types::{
+    CUT_INTERVAL, CheckpointNumber, CommitmentDigest, StripePosition, SyncMessage,
+};
 
+use super::log::{Frame, OrderedCommitments};
 use crate::{state::State, tuning::TUNING};
 
-/// The markers of about two seconds.
-const MIN_SAMPLE_COUNT: u32 = 80;
-
+/// The frames between two markers.
 #[derive(Clone, Copy, Debug)]
+pub(super) struct Delivery {
+    pub byte_count: u64,
+    /// When the first was sent, and the bytes that all children had acknowledged by then.
+    pub started_at: Duration,
+    pub prior_bytes: u64,
+}
+
+#[derive(Debug)]
 struct Marker {
     nonce: u64,
     sent_at: Duration,
-    /// The bytes that were sent immediately before it.
-    byte_count: usize,
+    delivery: Option<Delivery>,
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(super) struct Child {
-    /// Frames that this node received before then reached the child through its previous parent.
-    pub resume_time: Duration,
-    /// The child gets no further frames for the checkpoints through this one.
-    pub complete_through: CheckpointNumber,
-    /// Unacknowledged, in order of sending.
+    /// The next entry of the log.
+    pub cursor: usize,
+    /// The entries before this one are a replay.
+    pub first_live_cursor: usize,
+    pub class: usize,
+    pub priority: u16,
+    /// The child gets the checkpoints after this one.
+    start: CheckpointNumber,
+    /// The last marker that it was sent.
+    end: CheckpointNumber,
+    /// The commitments that it has obtained otherwise.
+    held: BTreeSet<CommitmentDigest>,
+    /// The frames since the last marker.
+    pub unmarked: Option<Delivery>,
+    /// The unacknowledged markers, oldest first.
     markers: VecDeque<Marker>,
     min_latency: Option<Duration>,
-    /// [`State::estimate_jitter`] at the last marker.
-    jitter: Duration,
-    is_suspended: bool,
-    ack_count: u32,
-    /// When its feed was last congested or suspended.
-    lagged_at: Option<Duration>,
-    /// Since when, and until when, all acknowledgements were late.
-    late_period: Option<(Duration, Duration)>,
+    subscribed_at: Duration,
+    /// Whether the last acknowledgement took a checkpoint interval longer than the fastest.
+    pub is_late: bool,
 }
 
 impl Child {
-    pub fn new(complete_through: CheckpointNumber) -> Self {
-        Self { complete_through, ..Self::default() }
-    }
-
-    pub fn create_marker(&mut self, nonce: u64, byte_count: usize, state: &State) -> SyncMessage {
-        self.jitter = state.estimate_jitter();
-        self.markers.push_back(Marker { nonce, sent_at: state.now(), byte_count });
-        SyncMessage::FeedMarker {
-            nonce,
-            sent_at_us: state.clock.reading.monotonic.as_micros() as u64,
-            complete_through: self.complete_through,
+    pub fn new(
+        replayed: Range<usize>,
+        (class, priority): (usize, u16),
+        start: CheckpointNumber,
+        held: Vec<CommitmentDigest>,
+        subscribed_at: Duration,
+    ) -> Self {
+        let (held, (end, unmarked, markers, min_latency, is_late)) =
+            (held.into_iter().collect(), Default::default());
+        Self {
+            cursor: replayed.start,
+            first_live_cursor: replayed.end,
+            class,
+            priority,
+            start,
+            end,
+            held,
+            unmarked,
+            markers,
+            is_late,
+            min_latency,
+            subscribed_at,
         }
     }
 
-    /// If `nonce` is that of a marker, returns a lower bound on the path's bytes per second.
-    pub fn handle_ack(&mut self, nonce: u64, now: Duration) -> Option<f64> {
+    /// Returns the checkpoint after which the child still needs frames.
+    pub fn get_sent_through(&self) -> CheckpointNumber {
+        self.start.max(self.end)
+    }
+
+    pub fn add_held(&mut self, commitments: Vec<CommitmentDigest>, ordered: &OrderedCommitments) {
+        let sent_through = self.get_sent_through();
+        self.held.retain(|&digest| ordered.is_after(digest, sent_through));
+        let free_count = TUNING.reorder_window_length.saturating_sub(self.held.len());
+        self.held.extend(commitments.into_iter().take(free_count));
+    }
+
+    pub fn needs_frame(&self, frame: &Frame, ordered: &OrderedCommitments) -> bool {
+        (frame.list_commitments())
+            .any(|digest| ordered.is_after(digest, self.start) && !self.held.contains(&digest))
+    }
+
+    pub fn needs_marker(&self, number: CheckpointNumber) -> bool {
+        number > self.end
+    }
+
+    /// Returns the marker that tells the child of the frames through `position.end`.
+    pub fn create_marker(
+        &mut self,
+        position: StripePosition,
+        nonce: u64,
+        now: Duration,
+    ) -> SyncMessage {
+        self.end = position.end;
+        self.markers.push_back(Marker { nonce, sent_at: now, delivery: self.unmarked.take() });
+        SyncMessage::FeedMarker {
+            position: StripePosition { start: self.start, ..position },
+            nonce,
+        }
+    }
+
+    pub fn has_open_window(&self) -> bool {
+        let round_trip = self.min_latency.unwrap_or_default();
+        self.markers.len()
+            < TUNING.feed_window + (2 * round_trip).div_duration_f64(CUT_INTERVAL) as usize
+    }
+
+    /// Returns `None` unless `nonce` is that of a marker, and otherwise the frames before it, if any.
+    pub fn handle_ack(&mut self, state: &State, nonce: u64) -> Option<Option<Delivery>> {
         let index = self.markers.iter().position(|marker| marker.nonce == nonce)?;
-        let marker = self.markers.drain(..=index).next_back()?;
-        let latency = now - marker.sent_at;
+        let Marker { sent_at, delivery, .. } = self.markers.drain(..=index).next_back()?;
+        let latency = state.now() - sent_at;
         let min_latency = self.min_latency.unwrap_or(TUNING.max_round_trip).min(latency);
         self.min_latency = Some(min_latency);
-        let max_latency = 2 * min_latency + self.jitter + TUNING.max_feed_delay / 5;
-        self.late_period = (latency > max_latency)
-            .then(|| (self.late_period.map_or(now, |(start, _)| start), now));
-        // The least of a few latencies may still include a queue.
-        self.ack_count = self.ack_count.saturating_add(1);
-        let round_trip = min_latency * u32::from(self.ack_count > MIN_SAMPLE_COUNT);
-        let transfer_time = (latency - round_trip).max(TUNING.frame_delay / 10);
-        Some(marker.byte_count as f64 / transfer_time.as_secs_f64())
+        let round_trip = min_latency.min(state.peers.get_max_round_trip());
+        self.is_late = latency
+            > round_trip + CUT_INTERVAL + state.clock.estimate_scheduling_delay()
+            && !self.is_starting(sent_at, round_trip);
+        Some(delivery)
     }
 
-    /// Returns for how long the oldest acknowledgement has been overdue.
-    pub fn measure_delay(&self, now: Duration) -> Duration {
-        let age = self.markers.front().map_or(Duration::ZERO, |marker| now - marker.sent_at);
-        // A new connection is in TCP's slow start.
-        let round_trip_count = if self.ack_count > MIN_SAMPLE_COUNT { 2 } else { 4 };
-        age.saturating_sub(self.jitter).saturating_sub(
-            self.min_latency.map_or(TUNING.short_period, |time| time * round_trip_count),
-        )
-    }
-
-    /// Decides whether the child gets the next frame.
-    pub fn admit_frame(&mut self, now: Duration) -> bool {
-        let limit = TUNING.max_feed_delay / if self.is_suspended { 4 } else { 1 };
-        self.is_suspended = self.measure_delay(now) > limit;
-        if self.is_suspended || self.is_congested(now) {
-            self.lagged_at = Some(now);
-        }
-        !self.is_suspended
-    }
-
-    /// Children that share a full uplink are suspended in turn, so this outlasts a suspension.
-    pub fn is_lagging(&self, now: Duration) -> bool {
-        self.is_congested(now)
-            || self.lagged_at.is_some_and(|time| now < time + TUNING.feed_timeout)
-    }
-
-    pub fn has_lagged_recently(&self, now: Duration) -> bool {
-        self.lagged_at.is_some_and(|time| now < time + TUNING.request_expiry)
-    }
-
-    /// Tells whether acknowledgements keep arriving, and have all been late for a while.
-    pub fn is_congested(&self, now: Duration) -> bool {
-        self.late_period.is_some_and(|(start, end)| {
-            start + TUNING.feed_timeout <= end && now < end + TUNING.max_feed_delay
+    /// Tells whether an acknowledgement is overdue by `timeout`.
+    pub fn is_stalled(&self, now: Duration, timeout: Duration) -> bool {
+        let round_trip = self.min_latency.unwrap_or(TUNING.max_round_trip);
+        self.markers.front().is_some_and(|&Marker { sent_at, .. }| {
+            let round_trip_count = if self.is_starting(sent_at, round_trip) { 4 } else { 2 };
+            sent_at + round_trip * round_trip_count + timeout <= now
         })
+    }
+
+    /// Tells whether a new connection is still in TCP's slow start at `time`.
+    fn is_starting(&self, time: Duration, round_trip: Duration) -> bool {
+        time < self.subscribed_at + 12 * round_trip
     }
 }

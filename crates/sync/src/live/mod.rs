@@ -1,34 +1,38 @@
-//! The live path: updates arrive through a relay tree before their certificate does, and an IBLT
+//! The live path: updates arrive through a striped feed before their certificate does, and an IBLT
 //! corrects the resulting guess. It is only a prefetch; whatever fails is left to the range path.
+//!
+//! | module | job |
+//! |---|---|
+//! | `feed` | connects the parts below, and decides how long a checkpoint waits for its stripes |
+//! | `subscription`, `search`, `score` | a mirror's parent in one stripe, and its replacement |
+//! | `log` | the recent frames of each stripe, which every child reads at its own cursor |
+//! | `relay`, `child` | which children a node takes, and their flow control |
+//! | `refill`, `trial`, `link_use` | fetch the frames that a stripe has not delivered, if that helps |
+//! | `framer` | the frames that a root signs |
+//! | `shares` | each stripe's part of the ledger's bytes |
+//! | `pool`, `late`, `reconciler`, `attempt` | turn the batches of a cut into its checkpoint |
 
 mod attempt;
 mod child;
-mod congestion;
-mod delay;
+mod feed;
+mod framer;
 mod late;
-mod parent_timeout;
+mod link_use;
+mod log;
 mod pool;
 mod reconciler;
+mod refill;
 mod relay;
-mod replay;
+mod score;
 mod search;
-mod slots;
+mod shares;
 mod subscription;
+mod trial;
 mod update_set;
 
 pub(crate) use attempt::Summary;
-pub(crate) use congestion::{FeedCongestion, LateFeedDecision, MAX_FEED_WAIT};
-pub(crate) use delay::FeedDelay;
+pub(crate) use feed::Feed;
 pub(crate) use late::IncompleteGuesses;
-pub(crate) use parent_timeout::ParentTimeout;
 pub(crate) use pool::FeedPool;
-use quorumsync_types::NodeId;
 pub(crate) use reconciler::{Reconciler, Resolution};
-pub(crate) use relay::FeedRelay;
-pub(crate) use subscription::Subscription;
 pub use update_set::{UpdateSet, derive_sketch_key, is_sketch_size_allowed};
-
-/// Tells whether the relays of `path` have a working feed from an authority.
-fn has_root(path: &[NodeId]) -> bool {
-    path.first().is_some_and(|root| root.is_authority())
-}

@@ -69,6 +69,11 @@ impl FeedPool {
         guess.add_updates(cut.entries.iter().flat_map(|entry| self.take_batch(entry.digest)));
     }
 
+    /// Returns the number of updates in the batch of `commitment`, and the time of its arrival.
+    pub(super) fn find_batch(&self, commitment: CommitmentDigest) -> Option<(usize, Duration)> {
+        self.batches.get(&commitment).map(|batch| (batch.updates.len(), batch.received_at))
+    }
+
     pub fn count_updates(&self, cut: &Cut) -> usize {
         let batches = cut.entries.iter().filter_map(|entry| self.batches.get(&entry.digest));
         batches.map(|batch| batch.updates.len()).sum()

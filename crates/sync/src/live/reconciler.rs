@@ -64,10 +64,6 @@ impl Reconciler {
         self.failed_guesses.pop_front()
     }
 
-    pub fn is_idle(&self) -> bool {
-        self.attempts.is_empty() && self.resolutions.is_empty()
-    }
-
     pub fn has_attempts(&self) -> bool {
         !self.attempts.is_empty()
     }
@@ -82,8 +78,8 @@ impl Reconciler {
         &mut self,
         state: &State,
         events: &mut Events,
-        checkpoint: CertifiedCheckpoint,
-        guess: UpdateSet,
+        (checkpoint, guess): (CertifiedCheckpoint, UpdateSet),
+        may_reconcile: bool,
     ) {
         let manifest = checkpoint.manifest();
         if guess.update_count() == manifest.header.update_count as usize
@@ -93,7 +89,9 @@ impl Reconciler {
             self.is_feed_suspect = false;
             let header = Box::new(manifest.header);
             self.resolutions.push_back(Resolution::Complete(chunks, header, guess));
-        } else if let Some(kind) = self.choose_summary(manifest, guess.update_count()) {
+        } else if may_reconcile
+            && let Some(kind) = self.choose_summary(manifest, guess.update_count())
+        {
             let number = manifest.header.number;
             self.attempts.insert(number, Attempt::new(checkpoint, guess, kind, state.now()));
         } else {
@@ -111,10 +109,14 @@ impl Reconciler {
         feed_parent: Option<NodeId>,
     ) -> bool {
         let now = state.now();
-        let discards_guesses = mem::replace(&mut self.feed_parent, feed_parent) != feed_parent
-            && mem::take(&mut self.is_feed_suspect);
+        let previous_parent = mem::replace(&mut self.feed_parent, feed_parent);
+        let has_parent_changed = previous_parent != feed_parent;
+        let discards_guesses = has_parent_changed && mem::take(&mut self.is_feed_suspect);
         let expired = self.attempts.extract_if(.., |&number, attempt| match attempt.request {
-            Some((_, deadline)) => deadline <= now,
+            // A parent is replaced because it fails or is slow.
+            Some((peer, deadline)) => {
+                deadline <= now || has_parent_changed && Some(peer) == previous_parent
+            }
             None if self.is_feed_suspect => attempt.started_at + TUNING.timeout_margin <= now,
             None => discards_guesses || !is_recent(number, state.progress.target),
         });

@@ -3,15 +3,13 @@
 
 use std::time::Duration;
 
-use quorumsync_types::{
-    CUT_INTERVAL, CheckpointHeader, CheckpointProof, VerifiedChunk, VerifiedWindow,
-};
+use quorumsync_types::{CheckpointHeader, CheckpointProof, VerifiedChunk, VerifiedWindow};
 
 use super::SyncMachine;
 use crate::{
     Job, Payload, StoreReport, WriteReport,
     fetch::{Item, SnapshotDownload, WindowDemand},
-    live::{FeedPool, LateFeedDecision, MAX_FEED_WAIT, Resolution},
+    live::{FeedPool, Resolution},
     progress::is_recent,
     timers::Timer,
     tuning::TUNING,
@@ -47,6 +45,7 @@ impl SyncMachine {
             return false;
         }
         self.state.progress.record_verified(window.certificate().header);
+        self.feed.record_window(&self.state, &mut self.events, (window, next));
         self.fetcher.withdraw_verified_windows(&self.state, &mut self.events);
         let checkpoints = CertifiedCheckpoint::list_in_window(window);
         let checkpoints =
@@ -73,7 +72,7 @@ impl SyncMachine {
         let is_extended = self.has_manifest_capacity() && self.extend_manifests(&window);
         self.admit_checkpoints();
         if is_extended
-            && self.relay.child_count() > 0
+            && !self.feed.list_first_children().is_empty()
             && let [manifest] = window.manifests()
             && chunks.len() == manifest.chunks.len().max(1)
         {
@@ -102,7 +101,6 @@ impl SyncMachine {
         let now = self.state.now();
         self.state.progress.record_delivery(byte_count, checkpoint_count, now);
         self.fetcher.retry_budget.record_useful_bytes(byte_count);
-        self.feed_delay.record_delivery(&self.state, checkpoint_count);
     }
 
     pub(super) fn handle_write_report(&mut self, mut report: WriteReport) {
@@ -142,90 +140,66 @@ impl SyncMachine {
     pub(super) fn advance_downloads(&mut self) {
         let now = self.state.now();
         self.advance_snapshot();
-        self.feed_delay.set_parent(&self.state, self.subscription.parent());
-        self.feed_delay.record_link_rate(&self.state, self.fetcher.take_reply_rate());
-        let is_waiting = !self.backlog.is_empty() && self.subscription.parent().is_some();
-        let may_hedge = self.fetcher.retry_budget.is_available(&self.state)
-            && !self.feed_delay.is_delayed(&self.state);
-        self.feed_congestion.observe_link(
-            &self.state,
-            (is_waiting, !self.fetcher.missing.is_empty()),
-            may_hedge,
-        );
         self.admit_checkpoints();
         self.advance_reconciliation();
+        let (state, budget) = (&self.state, &mut self.fetcher.retry_budget);
+        let deadline = (!state.is_authority())
+            .then(|| self.feed.advance_subscriptions(state, &mut self.events, budget));
+        self.timers.set_deadline(Timer::Subscription, deadline.flatten());
         self.apply_events();
         let deadline = self.repairer.advance(&mut self.events, &self.fetcher.missing, now);
         self.timers.set_deadline(Timer::Repair, deadline);
 
         let windows = [self.find_window_demand(), self.repairer.get_window_demand()];
         let accepts_chunks = !self.store_queue.is_full() && !self.store_queue.is_disk_full();
-        let limit =
-            self.feed_delay.limit_downloads(&self.state, self.fetcher.get_in_flight_bytes());
-        self.fetcher.limit_chunk_requests(limit);
         let deadline = self.fetcher.advance(&self.state, &mut self.events, windows, accepts_chunks);
         self.timers.set_deadline(Timer::Fetch, deadline);
 
-        let is_held_back =
-            accepts_chunks && (limit.is_some() || self.timers.is_running(Timer::Admission));
-        let relay_depth =
-            (self.relay.child_count() > 0).then(|| self.subscription.get_ancestors().len());
-        let parent = self.subscription.parent();
-        if self.parent_timeout.review_parent(&self.state, parent, is_held_back, relay_depth) {
-            self.subscription.replace_parent(&self.state, &mut self.events);
-        }
-
-        let is_link_wide = self.feed_delay.is_link_wide(&self.state);
         let progress = &mut self.state.progress;
         let lacks_manifests = windows[0].is_some() && progress.verified.number < progress.target;
         let lacks_chunks = self.reconciler.has_attempts() || !self.fetcher.missing.is_empty();
-        let awaits_feed =
-            (is_link_wide || progress.is_lagging()) && self.timers.is_running(Timer::Admission);
+        // Reads are still answered in time while the feed is less late.
+        let is_overdue =
+            |&(_, verified_at): &(_, Duration)| verified_at + TUNING.feed_timeout / 2 <= now;
+        let awaits_feed = self.timers.is_running(Timer::Admission)
+            && (progress.is_lagging() || self.backlog.front().is_some_and(is_overdue));
         let is_awaiting = accepts_chunks && (lacks_manifests || lacks_chunks || awaits_feed);
         progress.set_awaiting_peers(is_awaiting, now);
         // A parent decides how late its feed is, so it must not cost more than the largest deficit.
-        // A narrow link does worse without a feed, and keeps it while it has anything else to download.
-        // So does a short gap, which closes only if a feed supplies the new checkpoints.
-        let is_gap_long = progress.count_pending_checkpoints() > TUNING.feed_horizon / 2;
-        let may_leave = match is_link_wide {
-            true => (awaits_feed || limit.is_some()) && (is_gap_long || !lacks_chunks),
-            false => {
-                awaits_feed
-                    && !lacks_chunks
-                    && self.feed_delay.estimate_start_time(&self.state).is_zero()
-            }
-        };
-        if is_awaiting && may_leave && self.state.progress.is_deficit_at_cap() {
-            self.subscription.suspend_feed(&self.state, &mut self.events);
-        }
+        // Missing chunks are older, and keep the authorities busy.
+        let backlog = (&self.backlog, accepts_chunks && awaits_feed && !lacks_chunks);
+        self.feed.refill_backlog(&self.state, &mut self.events, &self.pool, backlog);
         if lacks_chunks
             || self.state.progress.is_lagging()
-            || self.subscription.get_ancestors().is_empty()
+            || self.state.is_authority()
+            || self.feed.is_searching()
         {
             self.poller.follow_mirrors(&self.state, &mut self.events);
         }
     }
 
     fn advance_reconciliation(&mut self) {
-        if self.reconciler.advance(&self.state, &mut self.events, self.subscription.parent()) {
+        if self.reconciler.advance(&self.state, &mut self.events, self.feed.get_first_parent()) {
             self.pool = FeedPool::new(&self.state.config);
-            self.relay.discard_retained_frames();
+            self.feed.discard_first_stripe();
         }
         while let Some(number) = self.reconciler.poll_failed_guess() {
-            self.subscription.record_failed_guess(&self.state, &mut self.events, number);
+            self.feed.record_failed_guess(number);
         }
         while let Some(resolution) = self.reconciler.poll_resolution() {
             match resolution {
                 Resolution::Complete(chunks, header, updates) => {
                     self.state.progress.prefetched.insert(header.number);
                     // The children then wait neither for this node's disk nor for hashing.
-                    if self.relay.child_count() > 0 {
+                    if !self.feed.list_first_children().is_empty() {
                         self.events.start_job(Job::CacheUpdates(header, Payload::Hashed(updates)));
                     }
                     self.accept_chunks(chunks, 1.0);
                 }
                 Resolution::NeedsChunks(checkpoint) => {
                     self.events.counters.checkpoints_from_chunks += 1;
+                    let number = checkpoint.manifest().header.number;
+                    self.feed.record_fallback(&self.state, &mut self.events, number);
                     self.add_missing_chunks(checkpoint);
                 }
             }
@@ -258,26 +232,22 @@ impl SyncMachine {
             Duration::ZERO
         } else if self.state.is_authority() && !self.state.progress.is_lagging() {
             TUNING.feed_timeout / 2
-        } else if self.subscription.get_pushed_through().is_some_and(|number| number < first) {
-            // A narrow link waits for its feed anyway, and each reply would delay another chain.
-            let is_chained = self.feed_delay.is_link_narrow(&self.state)
-                && self.subscription.is_streaming(self.state.now());
-            TUNING.timeout_margin
-                + self.state.estimate_jitter()
-                + CUT_INTERVAL * u32::from(is_chained)
+        } else if self.feed.is_push_pending(first) {
+            TUNING.timeout_margin + self.state.estimate_jitter()
         } else {
             Duration::ZERO
         };
         (self.has_manifest_capacity() && self.is_supported(first)).then_some(WindowDemand {
             first,
             delay,
-            feed_parent: self.subscription.parent(),
+            feed_parent: self.feed.get_first_parent().filter(|_| !self.state.progress.is_lagging()),
         })
     }
 
     /// Starts on the checkpoints of the backlog that have come within the reorder window.
     fn admit_checkpoints(&mut self) {
         self.timers.set_deadline(Timer::Admission, None);
+        self.feed.clear_late_stripes();
         while !self.is_fetching_snapshot()
             && let Some((checkpoint, verified_at)) = self.backlog.front().cloned()
             && self.is_in_reorder_window(&checkpoint.manifest().header)
@@ -285,71 +255,31 @@ impl SyncMachine {
         {
             self.backlog.pop_front();
             let (state, events, manifest) = (&self.state, &mut self.events, checkpoint.manifest());
-            if manifest.header.number == checkpoint.window().last_number() {
-                self.relay.push_window(state, events, checkpoint.window());
-            }
+            self.feed.admit_checkpoint(state, &self.pool, manifest);
             let guess = self.pool.take_guess(&manifest.cut, state.now());
-            // In a chain of narrow links, another peer's manifest often precedes the parent's push.
-            let is_complete = guess.update_count() >= manifest.header.update_count as usize;
-            let is_link_busy = self.feed_congestion.is_busy(state)
-                || self.feed_delay.estimate_start_time(state) > MAX_FEED_WAIT
-                || self.feed_delay.is_link_narrow(state)
-                    && (is_complete || !self.fetcher.missing.is_empty());
-            self.subscription.score_checkpoint(
-                state,
-                events,
-                (manifest, guess.update_count()),
-                is_link_busy,
-            );
             if manifest.chunks.is_empty() {
                 self.record_delivery(0, 1.0);
             } else if state.is_authority() {
                 self.add_missing_chunks(checkpoint);
             } else {
                 self.incomplete.record_guess(state, &checkpoint, &guess);
-                self.reconciler.start_attempt(state, events, checkpoint, guess);
+                let may_reconcile = !self.feed.is_sketch_slow(state, manifest.header.number);
+                self.reconciler.start_attempt(state, events, (checkpoint, guess), may_reconcile);
             }
         }
     }
 
     /// Returns whether `checkpoint` has to wait for its feed.
     fn await_feed(&mut self, checkpoint: &CertifiedCheckpoint, verified_at: Duration) -> bool {
-        let (state, manifest) = (&self.state, checkpoint.manifest());
-        let (number, update_count) =
-            (manifest.header.number, manifest.header.update_count as usize);
-        let missing_count = update_count.saturating_sub(self.pool.count_updates(&manifest.cut));
-        // Slow start on a long path outlasts the wait, and would begin again with the next parent.
-        if missing_count == 0
-            || self.feed_delay.estimate_start_time(state) > MAX_FEED_WAIT
-            || self.subscription.get_pushed_through().is_none_or(|last| last >= number)
-        {
-            return false;
-        }
-        let is_idle = self.fetcher.missing.is_empty() && self.reconciler.is_idle();
-        let may_hedge = (is_idle || !self.feed_delay.is_delayed(state))
-            && self.fetcher.retry_budget.is_available(state)
-            && self.feed_delay.has_room_for_hedge(state, manifest.count_chunk_bytes());
-        let is_streaming = self.subscription.is_streaming(state.now());
-        match self.feed_congestion.decide_on_checkpoint(
-            state,
-            (number, verified_at),
-            (is_streaming, self.feed_delay.is_link_narrow(state)),
-            may_hedge,
-        ) {
-            LateFeedDecision::Fetch => {}
-            LateFeedDecision::Hedge => self
-                .fetcher
-                .retry_budget
-                .charge_bytes((manifest.count_chunk_bytes() * missing_count / update_count) as u64),
-            LateFeedDecision::ReplaceParent => {
-                self.subscription.replace_parent(state, &mut self.events)
-            }
-            LateFeedDecision::WaitUntil(deadline) => {
-                self.timers.set_deadline(Timer::Admission, deadline);
-                return true;
-            }
-        }
-        false
+        let sources = (&self.pool, &mut self.fetcher.retry_budget);
+        let deadline = self.feed.await_checkpoint(
+            &self.state,
+            &mut self.events,
+            sources,
+            (checkpoint.manifest(), verified_at),
+        );
+        self.timers.set_deadline(Timer::Admission, deadline);
+        deadline.is_some()
     }
 
     fn add_missing_chunks(&mut self, checkpoint: CertifiedCheckpoint) {

@@ -32,10 +32,10 @@ impl SyncMachine {
             Event::RemovePeer(id) => {
                 peers.remove_peer(id, now);
                 self.fetcher.remove_source(id);
-                self.subscription.remove_upstream_peer(&self.state, &mut self.events, id);
+                self.feed.remove_peer(&self.state, id);
                 // A mirror needs its connections to every authority.
                 if self.advertiser.followers().contains(&id)
-                    || self.relay.has_child(id)
+                    || self.feed.collect_children().contains(&id)
                     || self.state.is_authority()
                 {
                     self.events.send_message(id, SyncMessage::Poll { follow: false });

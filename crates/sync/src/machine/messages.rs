@@ -1,17 +1,14 @@
 //! Dispatches network events.
 
-use std::sync::Arc;
-
 use quorumsync_types::{
-    CheckpointNumber, DataRequest, Envelope, EraHead, Evidence, FeedFrame, FreshnessMessage,
-    Holdings, IncidentKind, Lane, ManifestWindow, Message, NodeId, PollReply, Signed, SyncMessage,
-    UpdatesReply,
+    CheckpointNumber, DataRequest, Envelope, EraHead, Evidence, FreshnessMessage, Holdings,
+    IncidentKind, Lane, ManifestWindow, Message, NodeId, PollReply, SyncMessage, UpdatesReply,
 };
 
 use super::SyncMachine;
 use crate::{
     eras::EraExchange,
-    events::{DeliveryPath, Event},
+    events::Event,
     fetch::Key,
     live::Summary,
     peers::{Poller, register_with},
@@ -52,13 +49,7 @@ impl SyncMachine {
         self.record_connection(id, lane, false);
         let (state, events) = (&self.state, &mut self.events);
         self.uploads.cancel_requests(FlowId { peer: id, lane });
-        // A request may still wait for a live connection, whose failure causes no event.
-        if lane == Lane::Live || lane == Lane::Control && self.subscription.parent().is_none() {
-            self.subscription.remove_upstream_peer(state, events, id);
-        }
-        if lane == Lane::Live {
-            self.relay.remove_child(id);
-        }
+        self.feed.handle_disconnect(state, id, lane);
         self.fetcher.handle_disconnect(id, lane, state.now());
         if lane != Lane::Control {
             return;
@@ -127,10 +118,8 @@ impl SyncMachine {
                 self.send_control_reply(peer, SyncMessage::Peers(mirrors));
             }
             SyncMessage::Peers(mirrors) => {
-                let is_in_use = |id| {
-                    self.subscription.get_upstream_peer() == Some(id)
-                        || self.fetcher.is_using(id, state.now())
-                };
+                let is_in_use =
+                    |id| self.feed.is_upstream(id) || self.fetcher.is_using(id, state.now());
                 return self.discovery.handle_sample(state, events, (peer, mirrors), is_in_use);
             }
             SyncMessage::Poll { follow } => self.handle_poll(peer, follow),
@@ -148,10 +137,11 @@ impl SyncMachine {
                 events.send_message(peer, SyncMessage::Ack { lane, nonce })
             }
             SyncMessage::Ack { lane, nonce } => {
-                return self.relay.handle_ack(peer, nonce, state.now())
+                return self.feed.handle_ack(state, peer, nonce)
                     || self.uploads.handle_ack(state, FlowId { peer, lane }, nonce);
             }
 
+            SyncMessage::Busy(DataRequest::Frames { .. }) => return self.feed.handle_busy(peer),
             SyncMessage::Busy(request) => {
                 return Key::from_request(&request)
                     .is_some_and(|key| self.fetcher.handle_busy(state, key, peer));
@@ -172,25 +162,32 @@ impl SyncMachine {
                 self.store_queue.push_outcomes(checkpoint, outcomes);
             }
 
-            SyncMessage::Subscribe(last_commitment) => {
-                self.relay.handle_subscribe(state, events, (peer, false), last_commitment)
+            SyncMessage::Subscribe(request) => {
+                self.feed.handle_request(state, events, peer, *request)
             }
-            SyncMessage::Preempt(last_commitment) => {
-                self.relay.handle_subscribe(state, events, (peer, true), last_commitment)
+            SyncMessage::Unsubscribe(stripe) => self.feed.remove_child(stripe, peer),
+            SyncMessage::FeedMarker { position, nonce } => {
+                return self.feed.handle_marker(state, events, peer, (position, nonce));
             }
-            SyncMessage::FeedMarker { nonce, sent_at_us, complete_through } => {
-                events.send_message(peer, SyncMessage::Ack { lane: Lane::Live, nonce });
-                if self.subscription.parent() == Some(peer) {
-                    self.feed_delay.record_marker(state, peer, sent_at_us);
-                    self.subscription.record_completion(complete_through);
-                }
+            SyncMessage::FeedEnd(stripe) => {
+                return self.feed.handle_end(state, events, peer, stripe);
             }
-            SyncMessage::Unsubscribe => self.relay.remove_child(peer),
-            SyncMessage::FeedPath(path) => {
-                return self.subscription.handle_path(state, events, peer, path);
+            SyncMessage::Feed(frame) => {
+                return self.feed.handle_frame(state, events, &mut self.pool, (peer, frame));
             }
-            SyncMessage::Feed(frame) => return self.handle_frame(peer, frame),
-            SyncMessage::SketchOffer(number) if self.subscription.parent() == Some(peer) => {
+            SyncMessage::FeedHeld { stripe, commitments } => {
+                self.feed.handle_held(peer, stripe, commitments)
+            }
+            SyncMessage::Frames { checkpoint, frames } => {
+                return self.feed.handle_refill(
+                    state,
+                    events,
+                    &mut self.pool,
+                    (peer, checkpoint),
+                    frames,
+                );
+            }
+            SyncMessage::SketchOffer(number) if self.feed.get_first_parent() == Some(peer) => {
                 self.reconciler.accept_offer(state, events, peer, number);
             }
             SyncMessage::SketchOffer(_) => return false,
@@ -246,7 +243,7 @@ impl SyncMachine {
                 state,
                 peer,
                 follow,
-                self.relay.create_offer(state),
+                self.feed.create_offer(state).filter(|_| self.fork.get_forked_at().is_none()),
             ),
             offenders: self.evidence.sample_offenders(),
             head: Some(state.progress.stored.to_vote()),
@@ -298,10 +295,10 @@ impl SyncMachine {
     fn handle_request(&mut self, peer: NodeId, request: DataRequest) -> bool {
         let (state, events) = (&self.state, &mut self.events);
         // The replies to a flood fill its sender's downlink, which delays the feed.
-        if self.subscription.parent() == Some(peer) && self.uploads.is_flooding(peer, state.now()) {
-            self.subscription.replace_parent(state, events);
+        if self.feed.is_upstream(peer) && self.uploads.is_flooding(peer, state.now()) {
+            self.feed.replace_parent(state, events, peer);
         }
-        let is_feed_child = self.relay.has_child(peer);
+        let is_feed_child = self.feed.is_first_child(peer);
         self.uploads.enqueue_request(state, events, (peer, is_feed_child), request)
     }
 
@@ -315,6 +312,15 @@ impl SyncMachine {
                 return self.fetcher.handle_refusal(state, events, Key::Chunk(position), peer);
             }
             DataRequest::Outcomes { .. } => return false,
+            DataRequest::Frames { checkpoint, .. } => {
+                return self.feed.handle_refill(
+                    state,
+                    events,
+                    &mut self.pool,
+                    (peer, checkpoint),
+                    Vec::new(),
+                );
+            }
             DataRequest::SnapshotOffer => return self.handle_snapshot_offer(peer, None),
             DataRequest::SnapshotPart { checkpoint, part } => {
                 return self.handle_snapshot_part(peer, (checkpoint, part), None);
@@ -342,8 +348,7 @@ impl SyncMachine {
         let is_match = |request: &DataRequest| Key::from_request(request) == Some(key);
         let is_requested = self.fetcher.has_request(key, peer)
             || self.fetcher.take_expired_request((key, peer), is_match);
-        let is_from_parent = self.subscription.parent() == Some(peer);
-        let is_push = self.subscription.is_push(peer, last);
+        let is_push = self.feed.get_first_parent() == Some(peer) && self.feed.is_push_pending(last);
         if !is_requested && !is_push {
             return false;
         }
@@ -355,16 +360,13 @@ impl SyncMachine {
             Err(error) => {
                 self.fetcher.cancel_request(key, peer);
                 events.report_invalid(peer, IncidentKind::UnsignedGarbage, error);
-                if is_from_parent {
-                    self.subscription.cancel_subscription(state, events);
-                }
+                self.feed.replace_parent(state, events, peer);
                 return true;
             }
         };
         self.fetcher.handle_window(state, events, peer, &window, byte_count);
         if is_push {
-            self.subscription.record_push(last);
-            self.relay.push_window(state, events, &window);
+            self.feed.record_push(last);
         }
         let is_current = last >= state.progress.stored.number;
         let is_repair = is_requested
@@ -401,28 +403,5 @@ impl SyncMachine {
             number,
             summary,
         )
-    }
-
-    fn handle_frame(&mut self, peer: NodeId, frame: Arc<Signed<FeedFrame>>) -> bool {
-        let (state, events) = (&self.state, &mut self.events);
-        self.subscription.check_late_frame(state, events, peer, &frame);
-        if self.subscription.get_upstream_peer() != Some(peer) {
-            // The sender missed the end of the subscription.
-            events.send_message(peer, SyncMessage::Unsubscribe);
-            return false;
-        }
-        let Some(update_digests) = self.subscription.accept_frame(state, events, &frame) else {
-            return false;
-        };
-        for (batch, digests) in frame.body.batches.iter().zip(update_digests) {
-            events.emit(Event::Received {
-                id: peer,
-                path: DeliveryPath::Feed,
-                byte_count: batch.count_bytes(),
-            });
-            self.pool.add_batch(batch, digests, state.now());
-        }
-        self.relay.forward_frame(state, events, frame);
-        true
     }
 }

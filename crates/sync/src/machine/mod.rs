@@ -12,7 +12,7 @@ mod status;
 use std::{collections::VecDeque, time::Duration};
 
 use quorumsync_types::{
-    CheckpointHeader, CheckpointNumber, Message, NetworkEvent, NodeId, Now, SyncMessage,
+    CheckpointHeader, CheckpointNumber, Lane, Message, NetworkEvent, NodeId, Now, SyncMessage,
     VerifiedCertificate, encoded_len,
 };
 use rand::{RngExt, SeedableRng};
@@ -30,12 +30,9 @@ use crate::{
     fork::ForkMonitor,
     freshness::Freshness,
     late_claims::LateClaims,
-    live::{
-        FeedCongestion, FeedDelay, FeedPool, FeedRelay, IncompleteGuesses, ParentTimeout,
-        Reconciler, Subscription,
-    },
+    live::{Feed, FeedPool, IncompleteGuesses, Reconciler},
     peers::{Directory, Discovery, PeerTable, Poller},
-    progress::{Mode, Progress},
+    progress::Progress,
     serve::{Advertiser, IngressLimiter, UploadScheduler},
     state::State,
     store_queue::StoreQueue,
@@ -67,14 +64,10 @@ pub struct SyncMachine {
     discovery: Discovery,
     poller: Poller,
 
-    subscription: Subscription,
-    relay: FeedRelay,
+    feed: Feed,
     pool: FeedPool,
     reconciler: Reconciler,
     incomplete: IncompleteGuesses,
-    feed_congestion: FeedCongestion,
-    feed_delay: FeedDelay,
-    parent_timeout: ParentTimeout,
 
     /// Verified checkpoints that await admission, in order, each with the time of its verification.
     backlog: VecDeque<(CertifiedCheckpoint, Duration)>,
@@ -105,6 +98,9 @@ impl SyncMachine {
     pub fn new(config: SyncConfig, stored: CheckpointHeader, now: Now) -> Self {
         let mut rng = ChaCha8Rng::from_seed(config.seed);
         let mut fork_rng = || ChaCha8Rng::from_rng(&mut rng);
+        let (clock, progress) = (Clock::new(now), Progress::new(stored));
+        let state = State { config, clock, peers: PeerTable::default(), progress };
+        let config = &state.config;
         let mut machine = Self {
             events: Events::default(),
             timers: Timers::default(),
@@ -115,14 +111,10 @@ impl SyncMachine {
             directory: Directory::new(fork_rng()),
             discovery: Discovery::new(fork_rng()),
             poller: Poller::new(fork_rng()),
-            subscription: Subscription::new(fork_rng()),
-            relay: FeedRelay::new(fork_rng()),
-            pool: FeedPool::new(&config),
+            feed: Feed::new(&state, fork_rng()),
+            pool: FeedPool::new(config),
             reconciler: Reconciler::default(),
             incomplete: IncompleteGuesses::default(),
-            feed_congestion: FeedCongestion::default(),
-            feed_delay: FeedDelay::default(),
-            parent_timeout: ParentTimeout::default(),
             backlog: VecDeque::new(),
             fetcher: Fetcher::new(fork_rng()),
             unverified_chunks: Vec::new(),
@@ -133,19 +125,14 @@ impl SyncMachine {
             store_queue: StoreQueue::new(config.update_padding),
             ingress: IngressLimiter::default(),
             advertiser: Advertiser::default(),
-            uploads: UploadScheduler::new(&config, fork_rng()),
+            uploads: UploadScheduler::new(config, fork_rng()),
             evidence: EvidenceExchange::new(fork_rng()),
             late_claims: LateClaims::default(),
             fork: ForkMonitor::default(),
             certificates: CertificateExchange::default(),
             era_exchange: EraExchange::default(),
             applied_era: None,
-            state: State {
-                config,
-                clock: Clock::new(now),
-                peers: PeerTable::default(),
-                progress: Progress::new(stored),
-            },
+            state,
         };
         machine.add_initial_peers();
         machine.schedule_audit();
@@ -184,6 +171,9 @@ impl SyncMachine {
             NetworkEvent::Connected { peer, lane } => self.handle_connect(peer, lane),
             NetworkEvent::Disconnected { peer, lane } => self.handle_disconnect(peer, lane),
             NetworkEvent::Receiving { peer, lane, byte_count, elapsed, .. } => {
+                if lane == Lane::Live {
+                    self.feed.record_partial_message(peer, self.state.now());
+                }
                 if self.state.peers.get(peer).is_some() {
                     let (now, arrivals) = (self.state.now(), self.fetcher.arrivals_mut());
                     arrivals.record_progress((peer, lane), (byte_count, elapsed), now);
@@ -204,7 +194,7 @@ impl SyncMachine {
             Command::ObserveCertificate(certificate) => {
                 events.emit(Event::Target(certificate.header.number))
             }
-            Command::PublishFeed(batch) => self.relay.publish_batch(state, events, batch),
+            Command::PublishFeed(batch) => self.feed.publish_batch(state, batch),
             Command::ReportEvidence(evidence) => events.emit(Event::Evidence(evidence)),
             Command::ReportIncident(incident) => self.record_incident(incident),
             Command::ReportFork(record) => self.fork.record_fork(state, events, record),
@@ -225,9 +215,10 @@ impl SyncMachine {
                 chunks.into_iter().for_each(|chunk| self.handle_checked_chunk(chunk))
             }
             Completion::Sent(ticket) => self.uploads.handle_sent(ticket),
-            Completion::UpdatesCached(number) => {
-                self.relay.send_to_children(events, SyncMessage::SketchOffer(number))
-            }
+            Completion::UpdatesCached(number) => events.multicast_message(
+                self.feed.list_first_children(),
+                SyncMessage::SketchOffer(number),
+            ),
             Completion::DamageListed(damage) => {
                 self.mirror_sources.record_damage(&damage);
                 self.repairer.handle_damage(state, events, damage, &mut self.fetcher.missing)
@@ -264,12 +255,11 @@ impl SyncMachine {
         self.start_verifications();
         self.run_periodic_tasks();
         if self.get_forked_at().is_some() {
-            self.relay.set_ancestors(&self.state, &mut self.events, None);
             for timer in Timer::OF_DOWNLOADS {
                 self.timers.set_deadline(timer, None);
             }
         } else {
-            self.advance_feed();
+            self.advance_probes();
             self.advance_downloads();
         }
         self.advance_uploads();
@@ -318,9 +308,7 @@ impl SyncMachine {
 
     fn schedule_audit(&mut self) {
         let delay = TUNING.audit_interval.mul_f64(self.rng.random_range(0.25..1.75));
-        // On such links a few audits at once make a relay or a root suspend its feed.
-        let factor = if self.feed_delay.is_link_narrow(&self.state) { 4 } else { 1 };
-        self.timers.set_deadline(Timer::Audit, self.state.now() + delay * factor);
+        self.timers.set_deadline(Timer::Audit, self.state.now() + delay);
     }
 
     fn run_periodic_tasks(&mut self) {
@@ -335,12 +323,9 @@ impl SyncMachine {
             self.evidence.handle_tick(events, now);
             self.late_claims.handle_tick(events);
             self.era_exchange.start_save(events);
-            self.poller.handle_tick(state, events, self.subscription.parent());
+            self.poller.handle_tick(state, events, self.feed.get_first_parent());
             if is_mirror {
-                let is_in_use = |id| {
-                    self.subscription.get_upstream_peer() == Some(id)
-                        || self.fetcher.is_using(id, now)
-                };
+                let is_in_use = |id| self.feed.is_upstream(id) || self.fetcher.is_using(id, now);
                 let inbound = (&self.directory, self.advertiser.followers());
                 self.discovery.review_peers(state, events, inbound, is_in_use);
             }
@@ -361,6 +346,7 @@ impl SyncMachine {
             let chunk_count = state.progress.stored.cumulative_chunk_count;
             if chunk_count > 0
                 && !state.progress.is_lagging()
+                && self.fetcher.missing.is_empty()
                 && self.fork.get_forked_at().is_none()
             {
                 events.start_job(Job::LocateChunk {
@@ -375,25 +361,15 @@ impl SyncMachine {
         self.apply_events();
     }
 
-    fn advance_feed(&mut self) {
-        let (mut probe_deadline, mut feed_deadline) = (None, None);
+    fn advance_probes(&mut self) {
+        let mut probe_deadline = None;
         if !self.state.is_authority() {
             let certified_through = self.certificates.get_certified_through();
             probe_deadline =
                 Some(self.freshness.advance(&self.state, &mut self.events, certified_through));
             self.apply_events();
-            feed_deadline = self.subscription.advance(&self.state, &mut self.events);
         }
         self.set_monotonic_deadline(Timer::Probe, probe_deadline);
-        self.timers.set_deadline(Timer::Subscription, feed_deadline);
-        // An authority publishes only what it builds, so one that lags is no root.
-        let is_relay = match self.state.progress.mode {
-            Mode::Live => true,
-            Mode::Recovering => !self.state.is_authority(),
-            Mode::CatchingUp => false,
-        };
-        let ancestors = is_relay.then(|| self.subscription.get_ancestors());
-        self.relay.set_ancestors(&self.state, &mut self.events, ancestors);
     }
 
     fn advance_uploads(&mut self) {
@@ -402,40 +378,35 @@ impl SyncMachine {
         self.fetcher.observe_uplink(self.uploads.estimator(), self.state.now());
         let live_peers = self.list_live_peers();
         let (state, events) = (&self.state, &mut self.events);
-        self.relay.record_uplink_rate(self.uploads.take_reply_rate(), state.now());
-        self.timers.set_deadline(Timer::Relay, self.relay.advance(state, events));
+        let is_halted = self.fork.get_forked_at().is_some();
+        self.timers.set_deadline(Timer::Relay, self.feed.advance_relay(state, events, is_halted));
         let deadline = self.advertiser.advance(
             state,
             events,
-            self.relay.create_offer(state),
+            self.feed.create_offer(state).filter(|_| !is_halted),
             self.fetcher.is_bulk_download(state),
         );
         self.timers.set_deadline(Timer::Advertisement, deadline);
         self.uploads
             .cache
             .evict_unneeded(state.now(), |position| self.advertiser.is_needed(state, position));
-        self.uploads.is_uplink_narrow = self.relay.is_uplink_narrow(state);
-        self.uploads.limit_min_rate(
-            state,
-            self.relay.get_uplink_rate(state.now()),
-            self.relay.child_count() > 0,
-        );
+        self.uploads.feed_rate = self.feed.estimate_upload_rate(state);
+        self.uploads.is_feed_congested = self.feed.is_congested(state.now());
         let (requests, mut deadline) = self.uploads.advance(state, events, live_peers);
         for (ticket, request) in requests {
-            match self
-                .snapshot
-                .as_mut()
+            let from_snapshot = (self.snapshot.as_mut())
                 .and_then(|download| download.serve_request(state, &request))
-            {
-                Some(reply) => {
-                    let byte_count = encoded_len(&reply) as u64;
+                .map(|reply| (encoded_len(&reply), reply));
+            match from_snapshot.or_else(|| self.feed.serve_request(state, &request)) {
+                Some((byte_count, reply)) => {
+                    let byte_count = byte_count as u64;
                     self.uploads.handle_served(
                         state,
                         events,
                         (ticket, Message::Sync(reply)),
                         byte_count,
                     );
-                    deadline = Some(state.now());
+                    deadline = Some(state.now() + Duration::from_micros(1));
                 }
                 None => events.start_job(Job::Serve(ticket, request)),
             }
@@ -450,17 +421,14 @@ impl SyncMachine {
     /// include an honest one.
     fn list_live_peers(&self) -> Vec<NodeId> {
         let state = &self.state;
-        let mut peers = Vec::from_iter(self.relay.list_children());
-        // Replies yield long before a feed lags. Children that lag anyway must not keep the window closed,
-        // unless the uplink may be the cause.
-        if !self.relay.have_all_children_lagged(state.now()) || self.relay.is_uplink_narrow(state) {
-            return peers;
+        // A congested uplink delays all children, so a few suffice.
+        let children = self.feed.collect_active_children(state.now());
+        match children.is_empty() {
+            false => children.into_iter().take(2).collect(),
+            true if state.is_authority() => state.sample_authorities().collect(),
+            true => Vec::from_iter(
+                self.feed.get_first_parent().filter(|_| !state.progress.is_lagging()),
+            ),
         }
-        if state.is_authority() {
-            peers.extend(state.sample_authorities());
-        } else if !peers.is_empty() || !state.progress.is_lagging() {
-            peers.extend(self.subscription.parent());
-        }
-        peers
     }
 }

@@ -99,8 +99,9 @@ impl SyncMachine {
             time_left_s: progress.estimate_time_left_s(now),
             bottleneck: progress.is_lagging().then(|| self.find_bottleneck()),
             usable_peer_count: self.state.list_usable_peers().count() as u64,
-            feed_parent: self.subscription.parent(),
-            feed_child_count: self.relay.child_count() as u64,
+            feed_parent: self.feed.get_first_parent(),
+            feed_parents: self.feed.list_parents().filter(|_| !self.state.is_authority()).collect(),
+            feed_child_count: self.feed.collect_children().len() as u64,
             banned_peers: peers.list_banned(),
             damaged_item_count: self.repairer.damaged_item_count as u64,
             probe_latencies: self.freshness.compute_latencies(),
@@ -122,9 +123,7 @@ impl SyncMachine {
         }
         let has_shared_queue = self.state.peers.estimate_link_delay() > TUNING.live_delay_target
             && self.state.list_usable_peers().nth(2).is_some();
-        let is_link_full = self.fetcher.is_link_limited(&self.state)
-            || has_shared_queue
-            || self.feed_delay.is_link_narrow(&self.state);
+        let is_link_full = self.fetcher.is_link_limited(&self.state) || has_shared_queue;
         let network = if is_link_full { Bottleneck::Link } else { Bottleneck::Peers };
         self.store_queue.find_bottleneck().unwrap_or(network)
     }

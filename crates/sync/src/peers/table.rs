@@ -138,7 +138,7 @@ impl Peer {
         self.stored_through = holdings.stored_through.min(MAX_HEIGHT);
         self.manifests_through = holdings.manifests_through;
         self.is_height_inferred = false;
-        self.feed_offer = holdings.feed_offer;
+        self.feed_offer = holdings.feed_offer.map(|offer| *offer);
         self.local_height_at_report = local_height;
         let limit = TUNING.reorder_window_length;
         for position in holdings.new_chunks.into_iter().take(limit) {

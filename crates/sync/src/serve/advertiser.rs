@@ -120,7 +120,11 @@ impl Advertiser {
     ) -> Option<Duration> {
         let manifests_through =
             state.progress.is_lagging().then(|| self.get_manifest_range(state).1);
-        let current = (state.progress.get_advertised_height(), manifests_through, feed_offer);
+        let current = (
+            state.progress.get_advertised_height(),
+            manifests_through,
+            feed_offer.clone().map(|offer| round_offer(offer, state.progress.stored.number)),
+        );
         if current == self.pushed && self.new_chunks.is_empty() {
             return None;
         } else if state.now() < self.next_push_at {
@@ -148,6 +152,7 @@ impl Advertiser {
     ) -> Holdings {
         let stored_through = state.progress.get_advertised_height();
         let (pruned_through, manifests_through) = self.get_manifest_range(state);
+        let feed_offer = feed_offer.map(Box::new);
         Holdings { pruned_through, stored_through, manifests_through, feed_offer, new_chunks }
     }
 
@@ -163,4 +168,14 @@ impl Advertiser {
             None => (progress.pruned_through, self.manifests_through.max(progress.stored.number)),
         }
     }
+}
+
+/// Leaves out what changes with each checkpoint, since that is pushed anyway once it is stored. A
+/// replica that waits for one stripe still announces the others.
+fn round_offer(mut offer: FeedOffer, stored_through: CheckpointNumber) -> FeedOffer {
+    for position in &mut offer.positions {
+        position.start = CheckpointNumber::GENESIS;
+        position.end = position.end.max(stored_through.next());
+    }
+    FeedOffer { loads: offer.loads.map(|load| load / 8), capacity: offer.capacity / 8, ..offer }
 }

@@ -1,7 +1,7 @@
 //! Decides which requests of a feed child are live traffic.
 //!
 //! A child corrects each checkpoint once: with at most one window, one sketch and one digest list, and
-//! with pulls in ascending order of digest. The exempt bytes are so bounded by the live rate.
+//! with pulls in ascending order of digest. All children together pull at most twice a checkpoint that way.
 
 use std::{collections::BTreeMap, mem};
 
@@ -49,5 +49,22 @@ impl Corrections {
             }
             _ => false,
         }
+    }
+}
+
+/// The updates that all children have pulled of the recent checkpoints, as corrections.
+#[derive(Debug, Default)]
+pub(super) struct PullQuota(BTreeMap<CheckpointNumber, usize>);
+
+impl PullQuota {
+    /// Charges `request` if it is a pull. Returns whether it is within the quota.
+    pub fn charge_request(&mut self, request: &DataRequest, progress: &Progress) -> bool {
+        let DataRequest::Updates { checkpoint, digests } = request else { return true };
+        self.0.retain(|&number, _| is_recent(number, progress.target));
+        let pulled_count = self.0.entry(*checkpoint).or_default();
+        *pulled_count += digests.len();
+        // The newest checkpoint stands for the size of the recent ones.
+        *pulled_count
+            <= 2 * (progress.verified.update_count as usize).max(DataRequest::MAX_PULLED_UPDATES)
     }
 }

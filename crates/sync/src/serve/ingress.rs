@@ -82,6 +82,7 @@ fn compute_cost(message: &Message, byte_count: usize) -> u64 {
         | SyncMessage::Outcomes { .. }
         | SyncMessage::Refusal(_)
         | SyncMessage::Busy(_)
+        | SyncMessage::Frames { .. }
         | SyncMessage::Feed(_) => return 1,
         SyncMessage::Request(_)
         | SyncMessage::ChunkRequest(_)
@@ -98,15 +99,15 @@ fn compute_cost(message: &Message, byte_count: usize) -> u64 {
         SyncMessage::Holdings(holdings) => frequent_cost + holdings.new_chunks.len() as u64 / 4,
         SyncMessage::Poll { .. }
         | SyncMessage::Withdrawal(_)
-        | SyncMessage::Unsubscribe
+        | SyncMessage::Unsubscribe(_)
+        | SyncMessage::FeedEnd(_)
+        | SyncMessage::FeedHeld { .. }
         | SyncMessage::SketchOffer(_) => frequent_cost,
         SyncMessage::Register(_)
         | SyncMessage::EraHead(_)
         | SyncMessage::PeersRequest { .. }
         | SyncMessage::Peers(_)
-        | SyncMessage::Subscribe(_)
-        | SyncMessage::Preempt(_)
-        | SyncMessage::FeedPath(_) => rare_cost,
+        | SyncMessage::Subscribe(_) => rare_cost,
     };
     base_cost + count_byte_tokens(byte_count)
 }

@@ -135,8 +135,10 @@ impl LiveDelay {
     /// length, so its `base_latency` exceeds the lowest by no more than an honest round trip.
     fn compute_max_latency(&self, state: &State, base_latency: Duration) -> Duration {
         let lowest = self.base_latencies.values().copied().fold(base_latency, Duration::min);
+        // The delay of a feed adds up over its levels, and that of votes does not.
+        let has_child = self.peers.iter().any(|peer| !peer.is_authority());
         base_latency.min(lowest + state.peers.get_max_round_trip())
-            + TUNING.live_delay_target
+            + TUNING.live_delay_target * if has_child { 1 } else { 2 }
             + state.estimate_jitter()
     }
 

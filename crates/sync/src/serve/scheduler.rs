@@ -14,7 +14,9 @@ use quorumsync_types::{
 };
 use rand_chacha::ChaCha8Rng;
 
-use super::{FlowId, chunk_cache::ChunkCache, client::Client, window::UploadWindow};
+use super::{
+    FlowId, chunk_cache::ChunkCache, client::Client, corrections::PullQuota, window::UploadWindow,
+};
 use crate::{
     Action, ReplyTicket, SyncConfig,
     estimator::Estimator,
@@ -33,6 +35,7 @@ pub(crate) struct UploadScheduler {
     queue: FairQueue<FlowId, DataRequest>,
     /// At most one entry per certified identity.
     clients: BTreeMap<NodeId, Client>,
+    pull_quota: PullQuota,
     /// The running reads of the disk, and of the archive.
     running_job_counts: [usize; 2],
     /// The estimated bytes of each flow's replies that are in a job or a send queue.
@@ -42,10 +45,10 @@ pub(crate) struct UploadScheduler {
     /// On the monotonic clock, like `min_rate_due_at`.
     budget: Option<TokenBucket>,
     window: UploadWindow,
-    /// Whether the feeds may need more than an equal share of the uplink.
-    pub is_uplink_narrow: bool,
-    /// The most that one stream's rate contributes to the minimum rate, in bytes per second.
-    stream_rate_limit: f64,
+    /// The bytes per second that the feed children take.
+    pub feed_rate: f64,
+    /// Whether most of them have recently been late.
+    pub is_feed_congested: bool,
     /// When the minimum rate requires the next reply.
     min_rate_due_at: Duration,
     /// When the replies for which reads wait will have used up their exemption from the window.
@@ -60,23 +63,17 @@ impl UploadScheduler {
             live_queue: FairQueue::new(limits),
             queue: FairQueue::new(limits),
             clients: BTreeMap::new(),
+            pull_quota: PullQuota::default(),
             running_job_counts: [0; 2],
             unsent_bytes: BTreeMap::new(),
             reading_bytes: BTreeMap::new(),
             budget: config.served_bytes_per_second.map(|rate| create_budget(rate.get())),
             window: UploadWindow::new(rng),
-            is_uplink_narrow: false,
-            stream_rate_limit: TUNING.unmeasured_min_rate,
+            feed_rate: 0.0,
+            is_feed_congested: false,
             min_rate_due_at: Duration::ZERO,
             exempt_until: Duration::ZERO,
         }
-    }
-
-    /// Takes the measured `uplink_rate`. One stream's rate is only a setting, and can exceed what the
-    /// uplink has to spare. Replies at that rate would displace the feeds, whose mirrors then request more.
-    pub fn limit_min_rate(&mut self, state: &State, uplink_rate: f64, has_feed_child: bool) {
-        let feed_rate = if has_feed_child { state.progress.get_ledger_rate() } else { 0.0 };
-        self.stream_rate_limit = compute_stream_rate_limit(uplink_rate, feed_rate);
     }
 
     /// Returns `false` if the request is oversized, or was answered with `Busy`.
@@ -94,7 +91,9 @@ impl UploadScheduler {
         }
         let flow = FlowId { peer, lane: request.lane() };
         let client = self.clients.entry(peer).or_insert_with(|| Client::new(state));
-        let is_live = is_feed_child && client.corrections.record_request(&request, &state.progress);
+        let is_live = is_feed_child
+            && client.corrections.record_request(&request, &state.progress)
+            && self.pull_quota.charge_request(&request, &state.progress);
         if !is_live {
             client.history.record_request(&request, state.now());
         }
@@ -133,13 +132,15 @@ impl UploadScheduler {
     fn exempt_request(&mut self, state: &State, request: &DataRequest) -> bool {
         let (now, progress) = (state.now(), &state.progress);
         let (DataRequest::Window { first: number, .. }
+        | DataRequest::Frames { checkpoint: number, .. }
         | DataRequest::Chunk(ChunkPosition { checkpoint: number, .. })) = *request
         else {
             return false;
         };
         let is_exempt = is_recent(number, progress.target)
             && !state.is_authority()
-            && !self.is_uplink_narrow
+            && (matches!(request, DataRequest::Frames { .. })
+                || !self.window.live_delay.is_congested)
             && !self.window.has_capacity(1.0)
             && self.exempt_until < now + TUNING.feed_timeout;
         if is_exempt {
@@ -183,23 +184,13 @@ impl UploadScheduler {
         self.window.handle_ack(state, flow, nonce)
     }
 
-    /// Returns the bytes per second of the fastest reply since the last call.
-    pub fn take_reply_rate(&mut self) -> f64 {
-        std::mem::take(&mut self.window.max_reply_rate)
-    }
-
     /// Tells whether more replies are in flight than congestion would leave. The minimum rate alone may
     /// keep several in flight, so their size does not show that.
     pub fn is_uploading(&self) -> bool {
-        let min_bytes = if self.is_uplink_narrow { 0 } else { MAX_CHUNK_BYTES as u64 * 9 / 8 };
+        let min_bytes = MAX_CHUNK_BYTES as u64 * 9 / 8;
         let is_closed = self.window.live_delay.get_limit() <= MAX_CHUNK_BYTES as u64
             && !self.window.spare_uplink.is_active();
-        self.window.count_in_flight() > min_bytes && !is_closed && !self.is_feed_starved()
-    }
-
-    /// Connections share a link equally, so on a narrow uplink even one reply at a time is too much.
-    fn is_feed_starved(&self) -> bool {
-        self.is_uplink_narrow && self.window.live_delay.is_congested
+        self.window.count_in_flight() > min_bytes && !is_closed
     }
 
     pub fn estimator(&self) -> &Estimator {
@@ -220,7 +211,7 @@ impl UploadScheduler {
         live_peers: Vec<NodeId>,
     ) -> (Vec<(ReplyTicket, DataRequest)>, Option<Duration>) {
         let (now, mut started) = (state.clock.reading.monotonic, Vec::new());
-        let mut deadline = self.window.advance(state, events, live_peers);
+        let mut deadline = self.window.advance(state, events, live_peers, self.feed_rate);
         let mut run = None;
         while let Some((flow, request, is_paced)) = run
             .and_then(|run| self.continue_run(state, run))
@@ -263,8 +254,7 @@ impl UploadScheduler {
         }
         // The request for an acknowledgement then shares a write with the cached replies.
         deadline = deadline.into_iter().chain(self.window.request_acks(state, events)).min();
-        let is_limited = self.is_feed_starved()
-            || self.window.count_in_flight() >= self.window.live_delay.get_limit();
+        let is_limited = self.window.count_in_flight() >= self.window.live_delay.get_limit();
         if state.is_authority() && is_limited && !self.queue.is_empty() {
             self.window.spare_uplink.record_wait(state.now());
         }
@@ -314,9 +304,13 @@ impl UploadScheduler {
     /// Returns the bytes per second that are served at any delay. An authority is the source of last
     /// resort, so no peer can lower that below half the ledger's rate.
     fn compute_min_rate(&self, state: &State) -> f64 {
-        let stream_rate = state.config.eras.get_current().parameters.stream_byte_rate as f64;
-        let rate = (stream_rate.min(self.stream_rate_limit))
-            .max(state.progress.get_ledger_rate() * TUNING.min_rate_share);
+        // Reply sizes are divided by the result, so it must not tend to zero on an idle ledger.
+        let idle_rate = if self.is_feed_congested {
+            TUNING.min_cost_bytes as f64
+        } else {
+            TUNING.idle_min_rate
+        };
+        let rate = idle_rate.max(state.progress.get_ledger_rate() * TUNING.min_rate_share);
         if state.is_authority() { rate } else { rate / 2.0 }
     }
 
@@ -354,8 +348,8 @@ impl UploadScheduler {
         if !self.queue.is_empty() {
             *deadline = find_next_deadline(now, [*deadline, spare_at]);
         }
-        let has_capacity = self.window.has_capacity(1.0) && !self.is_feed_starved()
-            || spare_at.is_some_and(|time| time <= now);
+        let has_capacity =
+            self.window.has_capacity(1.0) || spare_at.is_some_and(|time| time <= now);
         let (flow_count, min_rate) = (self.queue.count_senders(), self.compute_min_rate(state));
         let budget_at = self.budget.as_ref().map_or(Duration::ZERO, TokenBucket::ready_at);
         let [budget_at, min_rate_due_at] = [budget_at, self.min_rate_due_at]
@@ -433,13 +427,6 @@ fn create_budget(bytes_per_second: u64) -> TokenBucket {
     TokenBucket::new(bytes_per_second, max_burst_bytes.min(bytes_per_second / 10))
 }
 
-/// Both rates tend to zero on an idle ledger. The result does not, since reply sizes are divided by it.
-fn compute_stream_rate_limit(uplink_rate: f64, feed_rate: f64) -> f64 {
-    let limit = (uplink_rate * TUNING.min_rate_uplink_share).max(TUNING.min_cost_bytes as f64);
-    // The frames of a feed cannot show an uplink of much more than eight times their rate.
-    if limit < feed_rate { limit } else { limit.max(TUNING.unmeasured_min_rate) }
-}
-
 fn compute_duration(byte_count: u64, bytes_per_second: f64) -> Duration {
     Duration::from_secs_f64(byte_count as f64 / bytes_per_second)
 }
@@ -456,6 +443,7 @@ fn estimate_reply_bytes(request: &DataRequest, progress: &Progress) -> u64 {
         DataRequest::Chunk(_)
         | DataRequest::Evidence { .. }
         | DataRequest::Outcomes { .. }
+        | DataRequest::Frames { .. }
         | DataRequest::SnapshotOffer
         | DataRequest::SnapshotPart { .. } => MAX_CHUNK_BYTES,
         DataRequest::Sketch { cell_count, .. } => {
@@ -500,9 +488,11 @@ mod tests {
 
     #[test]
     fn idle_ledger_and_unused_uplink_leave_a_minimum_rate() {
-        for feed_rate in [0.0, 1e-25, 1.0] {
-            assert_eq!(compute_stream_rate_limit(0.0, feed_rate), TUNING.unmeasured_min_rate);
-        }
-        assert_eq!(compute_stream_rate_limit(0.0, 1e6), TUNING.min_cost_bytes as f64);
+        let mut state = create_state(&[]);
+        state.config.identity = TestLedger::new(1, 4, 2).derive_identity(AuthorityIndex(0)).into();
+        let mut scheduler = UploadScheduler::new(&state.config, ChaCha8Rng::seed_from_u64(0));
+        assert_eq!(scheduler.compute_min_rate(&state), TUNING.idle_min_rate);
+        scheduler.is_feed_congested = true;
+        assert_eq!(scheduler.compute_min_rate(&state), TUNING.min_cost_bytes as f64);
     }
 }

@@ -89,7 +89,7 @@ impl SpareUplink {
     pub fn advance(
         &mut self,
         state: &State,
-        child_count: usize,
+        feed_rate: f64,
         latency: Duration,
     ) -> Option<Duration> {
         let now = state.now();
@@ -102,12 +102,12 @@ impl SpareUplink {
             self.uplink_rate = burst.rate.max(known_rate);
         }
         let (start, end) = self.wait_period?;
-        if child_count == 0 || end + BURST_INTERVAL <= now {
+        if feed_rate == 0.0 || end + BURST_INTERVAL <= now {
             *self = Self::default();
             return None;
         }
         // Less than one chunk per interval is not worth scheduling.
-        let spare_rate = self.uplink_rate - child_count as f64 * state.progress.get_ledger_rate();
+        let spare_rate = self.uplink_rate - feed_rate;
         let is_useful = spare_rate * BURST_INTERVAL.as_secs_f64() > MAX_CHUNK_BYTES as f64;
         self.spare_rate = if is_useful { spare_rate } else { 0.0 };
         let is_waiting = start + TUNING.feed_timeout <= end && now < end + TUNING.tick;

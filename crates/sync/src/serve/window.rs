@@ -62,8 +62,6 @@ pub(super) struct UploadWindow {
     pub spare_uplink: SpareUplink,
     /// Limits the use of `spare_uplink` by the delay to other authorities.
     committee_delay: LiveDelay,
-    /// Unlike the estimator's rate, it is a lower bound on the uplink's.
-    pub max_reply_rate: f64,
     rng: ChaCha8Rng,
     estimator: Estimator,
     /// The bytes of running jobs and of `unmarked_bytes`.
@@ -86,7 +84,6 @@ impl UploadWindow {
             live_delay,
             spare_uplink,
             committee_delay,
-            max_reply_rate: 0.0,
             rng,
             estimator,
             reserved_bytes,
@@ -146,17 +143,18 @@ impl UploadWindow {
         payload.byte_count += byte_count;
     }
 
-    /// Replies yield to the live traffic with `live_peers`. Returns the next deadline.
+    /// Replies yield to the live traffic with `live_peers`, and the feed children take `feed_rate` bytes per
+    /// second. Returns the next deadline.
     pub fn advance(
         &mut self,
         state: &State,
         events: &mut Events,
         live_peers: Vec<NodeId>,
+        feed_rate: f64,
     ) -> Option<Duration> {
         let now = state.now();
         self.request_acks(state, events);
-        let child_count = live_peers.iter().filter(|peer| !peer.is_authority()).count();
-        let mut deadline = self.spare_uplink.advance(state, child_count, self.median_latency);
+        let mut deadline = self.spare_uplink.advance(state, feed_rate, self.median_latency);
         let is_active = self.spare_uplink.is_active();
         let authorities = Vec::from_iter(state.sample_authorities().filter(|_| is_active));
         let in_flight_bytes = self.count_in_flight();
@@ -214,8 +212,6 @@ impl UploadWindow {
         self.estimator.record_delivery(batch.transfer, is_measurable.then_some(sample));
         if is_measurable {
             let Payload { byte_count, first_sent_at } = batch.payload;
-            let rate = byte_count as f64 / (now - first_sent_at).as_secs_f64().max(1e-3);
-            self.max_reply_rate = self.max_reply_rate.max(rate);
             self.spare_uplink.record_delivery(byte_count, first_sent_at, now);
         }
         self.latencies.add_sample(latency);

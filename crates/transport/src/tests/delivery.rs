@@ -39,7 +39,7 @@ async fn held_leases_stall_only_their_own_sender_and_lane() {
 
     other.send_probe(SERVER, 0);
     server.expect_probe(AUTHORITY, 0).await;
-    let live_message = Message::Sync(SyncMessage::Subscribe(None));
+    let live_message = Message::Sync(SyncMessage::SketchOffer(Default::default()));
     flooder.transport.send(SERVER, live_message.clone(), Lease::default());
     assert_eq!(server.receive_envelope().await.message, live_message);
 

@@ -33,7 +33,8 @@ async fn newer_process_is_refused_until_the_older_one_stops() {
 #[tokio::test]
 async fn older_process_replaces_a_newer_one_on_every_lane() {
     let [mut server, older, mut newer] = start_nodes();
-    let live_message = Message::Sync(quorumsync_types::SyncMessage::Subscribe(None));
+    let live_message =
+        Message::Sync(quorumsync_types::SyncMessage::SketchOffer(Default::default()));
     newer.transport.send(SERVER, live_message, Lease::default());
     server.receive_envelope().await;
     older.send_probe(SERVER, 1);

@@ -22,7 +22,10 @@ async fn bad_frame_closes_its_connection_and_delivers_nothing() {
         ("truncated", encode(&encode(&probe)[..1])),
         ("unknown tag", encode(&vec![255u8])),
         ("trailing byte", encode(&encode(&(&probe, 0u8)))),
-        ("wrong lane", encode(&encode(&Message::Sync(SyncMessage::Subscribe(None))))),
+        (
+            "wrong lane",
+            encode(&encode(&Message::Sync(SyncMessage::SketchOffer(Default::default())))),
+        ),
     ];
     for (name, bad_frame) in bad_frames {
         let stream = TcpStream::connect(server.transport.get_local_address()).await.unwrap();

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     AuthorityIndex, Commitment, CommitmentDigest, DataClaim, Digest, Domain, LedgerId, Signable,
-    SigningDigest, Update, UpdateDigest,
+    SigningDigest, Stripe, Update, UpdateDigest,
 };
 
 /// Updates that an authority expects upcoming checkpoints to admit.
@@ -23,6 +23,14 @@ impl Signable for FeedFrame {
 }
 
 impl FeedFrame {
+    /// Returns `None` unless the frame has batches, all with updates and of one stripe.
+    pub fn find_stripe(&self) -> Option<Stripe> {
+        let stripe = self.batches.first()?.get_stripe();
+        let is_valid =
+            |batch: &FeedBatch| batch.get_stripe() == stripe && !batch.updates.is_empty();
+        self.batches.iter().all(is_valid).then_some(stripe)
+    }
+
     /// Returns the digests of the updates of each batch.
     pub fn hash_updates(&self) -> Vec<Vec<UpdateDigest>> {
         let hash_batch = |batch: &FeedBatch| UpdateDigest::compute_all(&batch.updates);
@@ -111,6 +119,10 @@ impl FeedBatch {
             omitted,
         };
         Self { commitment: commitment.compute_digest(owner), updates, remainder }
+    }
+
+    pub fn get_stripe(&self) -> Stripe {
+        Stripe::from_owner(self.remainder.owner)
     }
 
     pub fn count_bytes(&self) -> usize {

@@ -3,6 +3,7 @@
 mod authority;
 mod feed;
 mod freshness;
+mod stripe;
 mod sync;
 
 use std::{fmt, ops::Range};
@@ -12,6 +13,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 pub use feed::*;
 pub use freshness::*;
+pub use stripe::*;
 pub use sync::*;
 
 use crate::{CheckpointNumber, ConsensusMessage, InvalidData, NodeId, decode};

@@ -7,11 +7,12 @@ use bytes::Bytes;
 
 use crate::{
     CheckpointNumber, CheckpointProof, CheckpointVote, ChunkPosition, CommitmentDigest, EraHead,
-    EraTransition, Evidence, FeedFrame, ForkProof, Lane, ManifestWindow, MirrorId, NodeId, Outcome,
-    Signed, SignedClaim, SnapshotOffer, SnapshotPart, UpdateDigest, deserialize_bounded_vec,
+    EraTransition, Evidence, FeedFrame, FeedOffer, FeedRequest, ForkProof, Lane, ManifestWindow,
+    MirrorId, NodeId, Outcome, Signed, SignedClaim, SnapshotOffer, SnapshotPart, Stripe,
+    StripePosition, UpdateDigest, deserialize_bounded_vec,
 };
 
-/// The most nodes in a sample of peers or in a feed path.
+/// The most nodes in a sample of peers.
 const MAX_LISTED_NODES: usize = 256;
 
 /// A message between two replicas, of either role.
@@ -60,15 +61,11 @@ pub enum SyncMessage {
         bytes: Bytes,
     },
 
-    /// Asks to become a feed child. The reply is a `FeedPath`. The field is the tag of the last batch
-    /// that the sender received from any parent; the feed resumes there if that batch is recent.
-    Subscribe(Option<CommitmentDigest>),
-    Unsubscribe,
-    /// The relays from the root authority to the sender. A path that starts at a mirror shows that
-    /// this mirror has lost its feed and seeks another. An empty path ends the subscription.
-    FeedPath(
-        #[borsh(deserialize_with = "deserialize_bounded_vec::<MAX_LISTED_NODES, _>")] Vec<NodeId>,
-    ),
+    /// The reply is a `FeedMarker` or a `FeedEnd`.
+    Subscribe(Box<FeedRequest>),
+    Unsubscribe(Stripe),
+    /// Refuses or ends a subscription.
+    FeedEnd(Stripe),
     Feed(Arc<Signed<FeedFrame>>),
     /// A feed parent has corrected its own guess, and can serve sketches before it has stored.
     SketchOffer(CheckpointNumber),
@@ -92,14 +89,11 @@ pub enum SyncMessage {
     Fork(Box<ForkProof>),
     /// The server has dropped the request from its queue. It may well have the data.
     Busy(DataRequest),
-    /// A `Subscribe` that may take the slot of a child with a lower [`compute_feed_priority`].
-    Preempt(Option<CommitmentDigest>),
-    /// An `AckRequest` in a feed. The sender's clock, whose origin is arbitrary, shows queueing delay.
-    /// Every frame of the checkpoints through `complete_through` precedes it, or is left out.
+    /// Follows every frame of the checkpoints in `position` that the recipient is to get. It is also an
+    /// `AckRequest`, and the sender stops a few markers beyond the last that was acknowledged.
     FeedMarker {
+        position: StripePosition,
         nonce: u64,
-        sent_at_us: u64,
-        complete_through: CheckpointNumber,
     },
     /// The outcomes of all updates of a checkpoint, which its header certifies.
     Outcomes {
@@ -109,6 +103,22 @@ pub enum SyncMessage {
     /// Asks for the era after this one, or for the recipient's own version of it.
     EraHead(EraHead),
     Era(Box<EraTransition>),
+    /// The reply to [`DataRequest::Frames`].
+    Frames {
+        checkpoint: CheckpointNumber,
+        #[borsh(
+            deserialize_with = "deserialize_bounded_vec::<{ DataRequest::MAX_REFILLED_BATCHES }, _>"
+        )]
+        frames: Vec<Arc<Signed<FeedFrame>>>,
+    },
+    /// Tells a feed parent to leave out these commitments, which the sender has obtained otherwise.
+    FeedHeld {
+        stripe: Stripe,
+        #[borsh(
+            deserialize_with = "deserialize_bounded_vec::<{ FeedRequest::MAX_HELD_COUNT }, _>"
+        )]
+        commitments: Vec<CommitmentDigest>,
+    },
 }
 
 impl SyncMessage {
@@ -127,6 +137,7 @@ impl SyncMessage {
             | Self::EraHead(_)
             | Self::Era(_)
             | Self::Withdrawal(_)
+            | Self::FeedHeld { .. }
             | Self::Busy(_)
             | Self::Ack { .. } => Lane::Control,
             Self::AckRequest { lane, .. } => *lane,
@@ -136,11 +147,11 @@ impl SyncMessage {
             | Self::DigestList { .. }
             | Self::Updates(_)
             | Self::Subscribe(_)
-            | Self::Preempt(_)
             | Self::FeedMarker { .. }
-            | Self::Unsubscribe
-            | Self::FeedPath(_)
+            | Self::Unsubscribe(_)
+            | Self::FeedEnd(_)
             | Self::SketchOffer(_)
+            | Self::Frames { .. }
             | Self::Feed(_) => Lane::Live,
             Self::Chunk(_)
             | Self::Evidence(_)
@@ -175,36 +186,10 @@ pub struct Holdings {
     pub stored_through: CheckpointNumber,
     pub manifests_through: CheckpointNumber,
     /// Present if the sender has a feed to relay.
-    pub feed_offer: Option<FeedOffer>,
+    pub feed_offer: Option<Box<FeedOffer>>,
     /// Chunks beyond `stored_through` that were not yet announced to this follower. A checkpoint
     /// number with bit 63 set stands for the snapshot of that checkpoint, and the index for a part.
     pub new_chunks: Vec<ChunkPosition>,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct FeedOffer {
-    /// The sender's distance from its feed root.
-    pub depth: u8,
-    /// If no slot is free, the lowest priority among the sender's children.
-    pub occupant_priority: Option<u16>,
-}
-
-impl FeedOffer {
-    pub fn has_free_slot(self) -> bool {
-        self.occupant_priority.is_none()
-    }
-
-    /// Tells whether `parent`, which made this offer, would accept a `Preempt` from `applicant`.
-    pub fn is_open_to(self, parent: NodeId, applicant: NodeId) -> bool {
-        self.occupant_priority
-            .is_none_or(|lowest| lowest < compute_feed_priority(parent, applicant))
-    }
-}
-
-/// Ranks the applicants for the feed slots of `parent`. The operator assigns IDs, so nobody chooses a rank.
-pub fn compute_feed_priority(parent: NodeId, child: NodeId) -> u16 {
-    let digest = blake3::derive_key("quorumsync feed priority", &crate::encode(&(parent, child)));
-    u16::from_le_bytes([digest[0], digest[1]])
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -251,11 +236,22 @@ pub enum DataRequest {
     Outcomes {
         checkpoint: CheckpointNumber,
     },
+    /// Asks for the feed frames that hold `commitments`, which `checkpoint` has ordered.
+    Frames {
+        checkpoint: CheckpointNumber,
+        stripe: Stripe,
+        #[borsh(
+            deserialize_with = "deserialize_bounded_vec::<{ DataRequest::MAX_REFILLED_BATCHES }, _>"
+        )]
+        commitments: Vec<CommitmentDigest>,
+    },
 }
 
 impl DataRequest {
     /// The most digests in one `Updates` request, whose reply so holds at most 2 MiB of updates.
     pub const MAX_PULLED_UPDATES: usize = 512;
+    /// The most commitments in one `Frames` request.
+    pub const MAX_REFILLED_BATCHES: usize = 64;
     /// The most updates of a checkpoint whose digest list is served.
     pub const MAX_LISTED_DIGESTS: usize = 1 << 17;
 
@@ -274,6 +270,7 @@ impl DataRequest {
             Self::Window { .. }
             | Self::Sketch { .. }
             | Self::DigestList { .. }
+            | Self::Frames { .. }
             | Self::Updates { .. } => Lane::Live,
             Self::Chunk(_)
             | Self::Evidence { .. }

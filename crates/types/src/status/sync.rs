@@ -41,7 +41,12 @@ pub struct SyncStatus {
     pub bottleneck: Option<Bottleneck>,
     /// Peers that answer and are neither banned nor in back-off.
     pub usable_peer_count: u64,
+    /// The parent in the feed's first stripe, which also pushes manifests.
     pub feed_parent: Option<NodeId>,
+    /// The parent in each stripe of the feed; empty on an authority.
+    #[serde(default)]
+    pub feed_parents: Vec<Option<NodeId>>,
+    /// The mirrors that obtain at least one stripe from this node.
     pub feed_child_count: u64,
     /// Nodes against which this node holds evidence.
     pub banned_peers: Vec<NodeId>,

@@ -163,6 +163,15 @@ impl TestLedger {
 
 /// Returns the whole batch of a commitment of authority 0 to `updates`.
 pub fn create_feed_batch(sequence: u64, updates: Vec<Update>) -> FeedBatch {
+    create_owned_feed_batch(AuthorityIndex(0), sequence, updates)
+}
+
+/// Like [`create_feed_batch`], in the stripe of `owner`.
+pub fn create_owned_feed_batch(
+    owner: AuthorityIndex,
+    sequence: u64,
+    updates: Vec<Update>,
+) -> FeedBatch {
     let update_digests = Vec::from_iter(updates.iter().map(Update::compute_digest));
     let commitment = Commitment {
         incarnation: 0,
@@ -171,5 +180,5 @@ pub fn create_feed_batch(sequence: u64, updates: Vec<Update>) -> FeedBatch {
         byte_count: updates.iter().map(|update| update.bytes().len() as u32).sum(),
         expires_at_ms: updates.iter().map(|update| update.id().expires_at_ms).max().unwrap_or(0),
     };
-    FeedBatch::new(AuthorityIndex(0), &commitment, update_digests.into_iter().zip(updates))
+    FeedBatch::new(owner, &commitment, update_digests.into_iter().zip(updates))
 }

@@ -39,7 +39,9 @@ fn message_with_an_overlong_list_does_not_decode() {
         let contact = Contact { address: String::new(), zone: String::new() };
         Message::Sync(SyncMessage::Peers(vec![(MirrorId(0), contact); length]))
     });
-    check_limit(256, &|length| {
-        Message::Sync(SyncMessage::FeedPath(vec![MirrorId(0).into(); length]))
+    check_limit(FeedRequest::MAX_HELD_COUNT, &|length| {
+        let held = vec![CommitmentDigest::default(); length];
+        let request = FeedRequest { held, ..FeedRequest::new(Stripe::FIRST) };
+        Message::Sync(SyncMessage::Subscribe(Box::new(request)))
     });
 }

@@ -78,7 +78,9 @@ impl Attack for Drip {
         context: &mut Context,
         mut outgoing: Outgoing,
     ) -> Option<Outgoing> {
-        use SyncMessage::{Chunk, DigestList, Evidence, Feed, Refusal, Sketch, Updates, Window};
+        use SyncMessage::{
+            Chunk, DigestList, Evidence, Feed, FeedMarker, Frames, Refusal, Sketch, Updates, Window,
+        };
         let delay = match &mut outgoing.message {
             Message::Sync(Window(window)) if window.manifests.len() > 1 => {
                 self.truncate_window(window);
@@ -90,7 +92,7 @@ impl Attack for Drip {
             Message::Sync(Chunk(_) | Refusal(_)) => OVERDUE_LIMIT,
             Message::Sync(Evidence(_)) => BACK_OFF_LIMIT,
             Message::Sync(Sketch { .. } | DigestList { .. } | Updates(_)) => REQUEST_LIMIT,
-            Message::Sync(Window(_) | Feed(_))
+            Message::Sync(Window(_) | Feed(_) | FeedMarker { .. } | Frames { .. })
             | Message::Authority(AuthorityMessage::PulledCommitment { .. }) => RETRY_LIMIT,
             Message::ProbeReply { .. } => REQUEST_LIMIT,
             _ => return Some(outgoing),

@@ -34,7 +34,10 @@ impl Attack for FalseOffers {
         if let Some(holdings) = get_holdings_mut(&mut outgoing.message) {
             holdings.stored_through = holdings.stored_through.next();
             holdings.manifests_through = holdings.manifests_through.max(holdings.stored_through);
-            holdings.feed_offer.iter_mut().for_each(|offer| offer.depth = 0);
+            if let Some(offer) = &mut holdings.feed_offer {
+                offer.loads.fill(0);
+                offer.positions.iter_mut().for_each(|position| position.depth = 0);
+            }
         }
         Some(outgoing)
     }

@@ -58,8 +58,8 @@ pub enum Fault {
     AdvertiseAndWithhold,
     /// Like `WrongBytes`, and delays each chunk.
     LateWrongBytes(Duration),
-    /// Halves the timestamps of its feed markers, which so show an ever longer queue.
-    FalseMarkerTimes,
+    /// Halves the checkpoint numbers of its feed markers, which so show an ever longer queue.
+    FalseMarkers,
     /// Alters chunks and pulled updates, and signs them.
     WrongBytes,
     /// Alters chunks and pulled updates after signing them.
@@ -69,13 +69,13 @@ pub enum Fault {
     WrongSnapshot,
     RefuseSnapshotParts,
     DropFeed,
-    /// Delays feed frames and windows, but not the markers.
+    /// Delays feed frames, markers and windows.
     DelayFeed(Duration),
     DropPayloadReplies,
     DropSketchOffers,
     /// Advertises no room for feed children.
     OfferNoFeed,
-    /// Tells its feed children with each holdings report that it has no root, but relays the feed.
+    /// Tells its feed children with each marker that it has no root, but relays the feed.
     HideFeedRoot,
     /// Answers a request for a window with one manifest, just within the timeout.
     TrickleManifests,
@@ -118,10 +118,10 @@ impl Fault {
         identity: &Identity,
         ledger: &TestLedger,
     ) -> Option<Duration> {
-        use SyncMessage::{Chunk, Feed, Holdings, Sketch, Updates, Window};
+        use SyncMessage::{Chunk, Feed, Frames, Holdings, Sketch, Updates, Window};
         match (self, &mut *message) {
-            (Self::DropFeed, Feed(_))
-            | (Self::DropPayloadReplies, Chunk(_) | Updates(_))
+            (Self::DropFeed, Feed(_) | Frames { .. })
+            | (Self::DropPayloadReplies, Chunk(_) | Updates(_) | Frames { .. })
             | (Self::DropSketchOffers, SyncMessage::SketchOffer(_)) => {
                 return None;
             }
@@ -129,13 +129,13 @@ impl Fault {
                 Self::OfferNoFeed,
                 Holdings(holdings) | SyncMessage::PollReply(PollReply { holdings, .. }),
             ) => holdings.feed_offer = None,
-            (Self::HideFeedRoot, Holdings(_)) => {
-                *message = SyncMessage::FeedPath(vec![identity.node_id()])
+            (Self::HideFeedRoot, SyncMessage::FeedMarker { position, .. }) => {
+                position.depth = u8::MAX
             }
             (Self::DelayPollReplies(delay), SyncMessage::PollReply(_)) => return Some(delay),
             (
                 Self::AdvertiseAndWithhold,
-                Chunk(_) | Window(_) | Feed(_) | SyncMessage::Refusal(_),
+                Chunk(_) | Window(_) | Feed(_) | Frames { .. } | SyncMessage::Refusal(_),
             ) => return None,
             (
                 Self::AdvertiseAndWithhold,
@@ -148,10 +148,11 @@ impl Fault {
                 Self::WrongBytes.alter_sync_message(message, identity, ledger);
                 return Some(delay);
             }
-            (Self::DelayFeed(delay), Feed(_) | Window(_)) => return Some(delay),
-            (Self::FalseMarkerTimes, SyncMessage::FeedMarker { sent_at_us, .. }) => {
-                *sent_at_us /= 2
-            }
+            (
+                Self::DelayFeed(delay),
+                Feed(_) | Frames { .. } | Window(_) | SyncMessage::FeedMarker { .. },
+            ) => return Some(delay),
+            (Self::FalseMarkers, SyncMessage::FeedMarker { position, .. }) => position.end.0 /= 2,
             (Self::DelayAcks(delay), SyncMessage::Ack { .. }) => return Some(delay),
             (Self::DelayAcks(_), Holdings(_) | SyncMessage::PollReply(_)) => return None,
             (Self::JunkFeed(multiple), Feed(frame)) => {
@@ -170,6 +171,7 @@ impl Fault {
                 Chunk(_)
                 | Window(_)
                 | Sketch { .. }
+                | Frames { .. }
                 | Updates(_)
                 | SyncMessage::SnapshotPart { .. },
             ) => {

@@ -17,6 +17,7 @@ mod request_flood;
 mod sketches;
 pub(super) mod stale_answers;
 mod stream_flood;
+mod stripes;
 mod withholding;
 mod wrong_data;
 
@@ -65,6 +66,9 @@ pub(super) fn create_attacks(window: &BehaviorWindow) -> Vec<Box<dyn Attack>> {
         Behavior::PoseAsLagging => vec![Box::<adaptive::FalseLag>::default()],
         Behavior::UploadMinimum => create_server(Box::<adaptive::MinimumUpload>::default()),
         Behavior::TakeFeedSlots => vec![Box::<adaptive::FeedSlots>::default()],
+        Behavior::TakeStripeSlots => vec![Box::new(adaptive::FeedSlots::for_one_stripe())],
+        Behavior::DripStripe => create_server(Box::new(stripes::StripeAttack::Drip)),
+        Behavior::WithholdStripe => create_server(Box::new(stripes::StripeAttack::Withhold)),
         Behavior::DropProbes => vec![Box::new(relays::DroppedProbes)],
         Behavior::DelayProbes => vec![Box::new(relays::DelayedProbes)],
         Behavior::FalseFreshness => vec![Box::<relays::FalseFreshness>::default()],

@@ -65,7 +65,7 @@ fn is_same_kind(left: &Message, right: &Message) -> bool {
 /// Requests pass unchanged, so that the node keeps up and has new messages to replay.
 fn is_request(message: &Message) -> bool {
     use SyncMessage::{
-        ChunkRequest, PeersRequest, Poll, Preempt, Register, Request, Subscribe, Unsubscribe,
+        ChunkRequest, PeersRequest, Poll, Register, Request, Subscribe, Unsubscribe,
     };
     matches!(
         message,
@@ -78,8 +78,7 @@ fn is_request(message: &Message) -> bool {
                     | Request(_)
                     | ChunkRequest(_)
                     | Subscribe(_)
-                    | Preempt(_)
-                    | Unsubscribe
+                    | Unsubscribe(_)
             )
     )
 }

@@ -153,14 +153,20 @@ pub struct SelectiveSend;
 
 impl Attack for SelectiveSend {
     fn filter_outbound(&mut self, context: &mut Context, outgoing: Outgoing) -> Option<Outgoing> {
-        use SyncMessage::{Chunk, Feed, Refusal, Sketch, Updates, Window};
+        use SyncMessage::{Chunk, Feed, Frames, Refusal, Sketch, Updates, Window};
         let is_selective = matches!(
             outgoing.message,
             Message::Consensus(_)
                 | Message::Authority(_)
                 | Message::ProbeReply { .. }
                 | Message::Sync(
-                    Chunk(_) | Feed(_) | Refusal(_) | Sketch { .. } | Updates(_) | Window(_)
+                    Chunk(_)
+                        | Feed(_)
+                        | Frames { .. }
+                        | Refusal(_)
+                        | Sketch { .. }
+                        | Updates(_)
+                        | Window(_)
                 )
         );
         if !is_selective {

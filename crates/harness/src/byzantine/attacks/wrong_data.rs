@@ -143,6 +143,11 @@ impl WrongData {
             Message::Sync(SyncMessage::Feed(frame)) => {
                 self.alter_frame(context, Arc::make_mut(frame))
             }
+            Message::Sync(SyncMessage::Frames { frames, .. })
+                if context.node.is_authority() || !self.is_signed() =>
+            {
+                self.alter_frame(context, Arc::make_mut(frames.first_mut()?))
+            }
             // The messages below carry no signature of their sender over the data.
             _ if self.is_signed() => None,
             Message::Authority(AuthorityMessage::Commitment(batch)) => {

@@ -30,7 +30,11 @@ impl PeerReports {
         ) = message
             && context.is_honest(sender)
         {
-            let holdings = Holdings { new_chunks: Vec::new(), ..*holdings };
+            let holdings = Holdings {
+                new_chunks: Vec::new(),
+                feed_offer: holdings.feed_offer.clone(),
+                ..*holdings
+            };
             self.reports
                 .insert(sender, PeerReport { received_at: context.now.monotonic, holdings });
         }
