@@ -51,3 +51,13 @@ would close this, at the cost of downloading every header of the era before the 
 
 ## Measurements
 
+
+One run each, of a build of the `dev` profile, on 32 cores that other builds shared (load average about 100).
+
+| Run | Longest pause at a handover | Result |
+|---|---|---|
+| `scenarios/committee-change.toml`: 10 authorities replaced in three steps, 500 updates/s | 1.55 s | P1 to P7 hold over 49,851 receipts. Every update is saved, every read is `current`, and mirrors that slept through the handovers are current 0.47 s after they return |
+| 4 authorities replaced at once, 50 ms between zones, pruning, archives, a start from a snapshot, a power loss of every node | 0.70 s | passes; `verify` and `export` read across the eras |
+| 13 of 40 authorities replaced at once, 5 updates/s, no added delay | 0.88 s | passes |
+| The same at 200 updates/s and 50 ms between zones | not reached | fails: 1% of reads are `current`. So does a run without any handover (23%), whose mirrors wait for a core 91% of the time. It needs a quiet machine |
+| `make test-upgrade` | | 848 transfers and 848 verified `current` reads during the upgrade and the rollback; none fails |
