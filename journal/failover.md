@@ -65,4 +65,10 @@ crates/client/tests/failover.rs.
 ## What remains
 
 A mirror that freezes its true answers is believed until they are 10 s old, and one that omits updates from a filtered stream is
-not noticed. Both need proofs, not failover. The deposit example in Python still takes one mirror.
+not noticed. Both need proofs, not failover.
+
+## A refusal beside a hung mirror
+
+With one mirror that answered 404 and one that hung, a read waited 15 s for the second. A short deadline after any refusal would let a liar's 404 beat an honest mirror's
+slow proof. The client instead asks the remaining mirrors for `/livez`, and gives up only on one that leaves it unanswered for 600 ms. A mirror that answers `/livez` and
+hangs on reads still costs the full wait.

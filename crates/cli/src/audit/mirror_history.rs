@@ -42,8 +42,12 @@ impl MirrorHistory {
         let consistency = min_last.map_or(Consistency::Current, Consistency::AtLeast);
         let context =
             runtime.block_on(mirrors.get_verified_balances(&[], consistency, &eras))?.context;
+        // Another mirror, or this one's archive, may hold what it calls pruned.
+        let read_first =
+            mirrors.read_any(|node| node.get_verified_manifest(CheckpointNumber(1), &eras));
+        let oldest = context.oldest_checkpoint.filter(|_| runtime.block_on(read_first).is_err());
         Ok(Self {
-            pruned_through: context.oldest_checkpoint.unwrap_or_default().previous(),
+            pruned_through: oldest.unwrap_or_default().previous(),
             last: context.checkpoint,
             genesis: genesis.clone(),
             mirrors,

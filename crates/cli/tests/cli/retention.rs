@@ -38,7 +38,7 @@ async fn mirrors_without_old_history_give_proven_balances_and_refuse_reads_of_th
         (NEW_MIRROR, StorageSettings { start_from_snapshot: true, ..storage }),
     ];
     let ([authority_url, mirror_urls @ ..], _ports) = initialize_nodes(&layout, nodes);
-    let client = Client::new(&ledger.genesis, vec![authority_url]).unwrap();
+    let client = Client::new(&ledger.genesis, vec![authority_url.clone()]).unwrap();
     let _authority = create_node_command(&layout, AUTHORITY).spawn().unwrap();
     let save_transfer = async |nonce| {
         let update = ledger.sign_update(
@@ -87,6 +87,10 @@ async fn mirrors_without_old_history_give_proven_balances_and_refuse_reads_of_th
     assert_eq!(reply.verify(&ledger.eras).unwrap().checkpoint, new.checkpoint);
 
     let number = new.checkpoint;
+    let sources = format!("{},{authority_url}", mirror_urls[1]);
+    let mut command =
+        create_command(&format!("verify {sources} --genesis genesis.json --through {number}"));
+    assert!(run_command(command.current_dir(&directory)).unwrap().contains("\n2 updates"));
     for source in [mirror_urls[1].as_str(), "mirror-1/data"] {
         let run_verify = |options: &str| {
             let arguments = format!("verify {source} --genesis genesis.json --through {number}");

@@ -144,8 +144,15 @@ fn verify_stream(
 }
 
 fn verify_first_line(line: &str, eras: &EraTable) -> Result<ProvenLine, InvalidData> {
+    let add_hint = |error| match error {
+        InvalidData::Malformed { field, detail } => InvalidData::malformed(
+            field,
+            format!("{detail}; expected the output of `export --proof` or `stream --verify`"),
+        ),
+        error => error,
+    };
     if let ProofLine::Balances(state) | ProofLine::Opening(StatementBalance { state, .. }) =
-        decode_line(line)?
+        decode_line(line).map_err(add_hint)?
     {
         eras.add_transitions(state.eras)?;
     }

@@ -4,7 +4,8 @@ use super::{Throttle, fair_limit::FairLimit, read_pool::ReadPool};
 
 const MAX_QUEUED_READS: usize = 2_048;
 const ARCHIVE_WORKER_COUNT: usize = 16;
-const MAX_STREAMS: usize = 256;
+/// One client gets half.
+const MAX_STREAMS: usize = 512;
 /// The most checkpoints that one client's streams read ahead.
 const MAX_READ_AHEAD: usize = 7;
 const MAX_TOTAL_BODY_BYTES: usize = 256 << 20;

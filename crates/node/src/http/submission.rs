@@ -9,7 +9,7 @@ use quorumsync_client::api::{
     ApiError, Base64, ErrorCode, MAX_UPDATES_PER_REQUEST, SubmitQuery, SubmitReply, SubmitRequest,
     SubmitResult,
 };
-use quorumsync_storage::{SavedUpdate, StoreReader, UpdateLookup};
+use quorumsync_storage::{SavedUpdate, UpdateLookup};
 use quorumsync_types::{CheckpointNumber, UpdateView, encode};
 use tokio::time::{Instant, timeout_at};
 
@@ -191,8 +191,9 @@ impl Submission {
             return Err(error.clone().into());
         }
         let reads = saved.into_iter().map(|(number, indexes)| {
-            caller.read_store(move |store: &StoreReader| {
-                Ok(encode(&store.prove_inclusion(number, &indexes)?))
+            // The checkpoint of a resent update may have been pruned while the others were awaited.
+            caller.read_history(move |history| {
+                Ok(encode(&history.prove_inclusion(number, &indexes)?))
             })
         });
         let proofs =
