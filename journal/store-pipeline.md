@@ -98,6 +98,9 @@ None has an end-to-end measurement of its own.
 | Changed tree nodes are copied without a list in between | 1% | the same |
 | Near the end of a catch-up, the chunk that execution awaits is written at once | up to 100 ms of waiting | by reading |
 
+The smaller reads tripled the times that the scrub waits for the disk and then for a core, so they moved from the job that commits to a flusher. It reports nothing, since it can race
+with pruning and repairs. If a read fails, the next step repeats its range in the job, a second later than before.
+
 Not built: commits every 6 s on a slow machine, which would save 2% of its CPU time. The health check calls 5 s without a commit a stall.
 
 **A limit of 1 GiB.** Under `prlimit --data=1073741824`, with 10 million accounts, a lone mirror caught up 6 million updates with a peak of 319 MiB. Four mirrors that traded 2 million on 1 Gbit/s
@@ -109,7 +112,7 @@ both accounts about 2 bytes on this load, or 0.4%. Mapping the keys removes the 
 ## What is left
 
 - In a herd, execution waits for the oldest missing chunk, so the last gigabyte is executed and indexed on one thread after the last byte.
-- The scrub runs between commits, so a slow read delays a checkpoint.
+- The scrub reads manifests and snapshots between commits, so a slow read delays a checkpoint.
 - No download starts before the state is loaded and the log after the snapshot is replayed.
 
 ## What failed

@@ -32,7 +32,7 @@ pub(super) struct StoreTasks {
 
 impl StoreTasks {
     pub(super) fn new(executor: Arc<SyncExecutor>, flusher: StoreFlusher) -> Self {
-        flusher.take_over_snapshots();
+        flusher.take_over_slow_work();
         let (tasks, is_flushing) = Default::default();
         Self { executor, flusher, tasks, is_flushing, next_sample_at: Instant::now() }
     }

@@ -1,4 +1,4 @@
-//! The disk writes that can overlap with execution.
+//! The disk work that can overlap with execution.
 
 use std::sync::{Arc, atomic::Ordering};
 
@@ -15,10 +15,12 @@ pub enum FlushTarget {
     CompleteFiles,
     /// The removal of pruned files.
     ObsoleteFiles,
+    /// The reads of the last scrub step.
+    Scrub,
 }
 
 impl FlushTarget {
-    pub const ALL: [Self; 2] = [Self::CompleteFiles, Self::ObsoleteFiles];
+    pub const ALL: [Self; 3] = [Self::CompleteFiles, Self::ObsoleteFiles, Self::Scrub];
 }
 
 /// Writes a store's files from other threads. Using it is optional: the writer does what is left
@@ -31,11 +33,12 @@ pub struct StoreFlusher {
 impl StoreFlusher {
     /// Promises that due flushes run soon. A commit then writes a snapshot, or waits for it, only
     /// if the next one is already due. Near the head, the flush of a snapshot sleeps between its parts.
-    pub fn take_over_snapshots(&self) {
-        self.shared.snapshot_writer.is_left_to_flusher.store(true, Ordering::Relaxed);
+    /// Maintenance leaves the chunks and runs of an intact log to [`FlushTarget::Scrub`].
+    pub fn take_over_slow_work(&self) {
+        self.shared.has_flusher_thread.store(true, Ordering::Relaxed);
     }
 
-    /// Tells whether [`Self::flush`] would write anything.
+    /// Tells whether [`Self::flush`] would do anything.
     pub fn is_flush_due(&self, target: FlushTarget) -> bool {
         match target {
             FlushTarget::CompleteFiles => {
@@ -44,6 +47,7 @@ impl StoreFlusher {
                     || !self.shared.run_files.sync_queue.is_empty()
             }
             FlushTarget::ObsoleteFiles => !self.shared.obsolete_files.is_empty(),
+            FlushTarget::Scrub => self.shared.background_scrub.is_queued(),
         }
     }
 
@@ -58,6 +62,7 @@ impl StoreFlusher {
                 let mut indexes = 0..MAX_REMOVALS_PER_FLUSH;
                 self.shared.obsolete_files.remove_while(|| indexes.next().is_some())
             }
+            FlushTarget::Scrub => self.shared.background_scrub.run_queued(&self.shared),
         }
     }
 }

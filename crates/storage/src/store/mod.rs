@@ -25,6 +25,7 @@ mod rebuild;
 mod replay;
 mod restore;
 mod scrub;
+mod scrub_reads;
 mod segment_cache;
 mod skip;
 mod snapshot;
@@ -33,7 +34,13 @@ mod stateless;
 mod unsynced_segments;
 mod writer;
 
-use std::{io, sync::Arc};
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
 
 pub use chunk_log::ServedChunk;
 pub use damage::Damage;
@@ -55,6 +62,7 @@ use self::{
     manifest_log::ManifestLog,
     obsolete_files::ObsoleteFiles,
     pruning::PruningLimit,
+    scrub_reads::BackgroundScrub,
     snapshot::{Published, PublishedLock, SnapshotWriter, Snapshots, StoreEditor},
 };
 use crate::{DataDirectory, StorageError, error::Result};
@@ -107,10 +115,17 @@ struct Shared {
     obsolete_files: ObsoleteFiles,
     pruning_limit: PruningLimit,
     damage: DamageReports,
+    background_scrub: BackgroundScrub,
+    has_flusher_thread: AtomicBool,
     published: PublishedLock,
 }
 
 impl Shared {
+    /// See [`StoreFlusher::take_over_slow_work`].
+    fn has_flusher_thread(&self) -> bool {
+        self.has_flusher_thread.load(Ordering::Relaxed)
+    }
+
     /// Dates the end of the files by the manifest of `last`, or by the index if that is later.
     fn find_end_timestamp(&self, last: CheckpointNumber) -> Result<u64> {
         let entry = self.manifests.read_entry(last)?;
@@ -193,6 +208,8 @@ pub fn open_store(
         obsolete_files: ObsoleteFiles::new(directory),
         pruning_limit: PruningLimit::new(options),
         damage: DamageReports::default(),
+        background_scrub: BackgroundScrub::default(),
+        has_flusher_thread: AtomicBool::new(false),
         // No reader exists before the recovery has published the state.
         published: PublishedLock::new(Published {
             state: Arc::new(LedgerState::without_accounts(genesis)),

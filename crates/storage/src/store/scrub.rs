@@ -8,6 +8,7 @@ use super::{
     Damage, MaintenanceStatus, StoreReader,
     chunk_log::ChunkSlot,
     manifest_log,
+    scrub_reads::ScrubReads,
     snapshot::{SnapshotFile, SnapshotScan},
 };
 use crate::error::{Result, skip_unavailable};
@@ -16,8 +17,6 @@ const MIN_STEP_BYTES: u64 = 2 << 20;
 const MAX_STEP_BYTES: u64 = 32 << 20;
 /// What a read is charged at least, so that a step over small or missing data is bounded too.
 const MIN_READ_BYTES: u64 = 4096;
-/// Such a buffer stays in the CPU's cache, and the allocator reuses it instead of touching new pages.
-const CHUNKS_PER_READ: usize = 3;
 
 /// A pause extends a pass without damage to this many maintenance steps, so that a short log is
 /// not read again every second.
@@ -28,6 +27,8 @@ const MIN_STEPS_PER_PASS: usize = 4;
 #[derive(Default)]
 pub(super) struct Scrubber {
     last_verified: CheckpointNumber,
+    /// The checkpoint before those whose chunks the previous step left to the flusher.
+    unconfirmed_after: Option<CheckpointNumber>,
     /// The size of the log at the previous step.
     log_byte_count: u64,
     /// Whether damage was known during this pass. A damaged manifest hides that of its chunks.
@@ -51,13 +52,21 @@ impl Scrubber {
     /// Returns the checkpoint after which a restart resumes. It precedes all known damage.
     pub(super) fn get_resume_point(&self, reader: &StoreReader) -> CheckpointNumber {
         let damaged = reader.shared.damage.find_oldest_checkpoint();
-        damaged.map_or(self.last_verified, |number| number.previous().min(self.last_verified))
+        let limits = damaged.map(CheckpointNumber::previous).into_iter();
+        limits.chain(self.unconfirmed_after).fold(self.last_verified, Ord::min)
     }
 
     /// Verifies twice as much as the log grew since the previous step, so that a pass ends.
     /// New damage leaves it unfinished, since there is probably more next to it.
     pub(super) fn run_step(&mut self, reader: &StoreReader) -> Result<MaintenanceStatus> {
-        let index = reader.get_index();
+        let (shared, index) = (&reader.shared, reader.get_index());
+        let Some(is_intact) = shared.background_scrub.get_result() else {
+            return Ok(MaintenanceStatus::Paused);
+        };
+        let suspect_after = self.unconfirmed_after.take().filter(|_| !is_intact);
+        if let Some(number) = suspect_after {
+            (self.last_verified, self.remaining_pause_steps) = (number, 0);
+        }
         let growth = index.header.cumulative_byte_count - self.log_byte_count;
         self.log_byte_count += growth;
         let mut budget = (MIN_STEP_BYTES + 2 * growth).min(MAX_STEP_BYTES);
@@ -73,19 +82,31 @@ impl Scrubber {
         self.remaining_pause_steps = 0;
         self.pass_step_count += 1;
         self.last_verified = self.last_verified.clamp(index.base.number, index.header.number);
+        let (previous, mut reads) = (self.last_verified, ScrubReads::default());
         while budget > 0 && self.last_verified < index.header.number {
             let number = self.last_verified.next();
-            budget = budget.saturating_sub(verify_checkpoint(
+            budget = budget.saturating_sub(verify_manifest(
                 reader,
                 number,
                 &mut self.certified_through,
+                &mut reads.slots,
             )?);
-            if let Some(run) =
-                index.get_runs_from(number).first().filter(|run| run.span.first == number)
-            {
-                skip_unavailable(reader.shared.run_files.verify_run(run))?;
-            }
+            let run = index.get_runs_from(number).first().filter(|run| run.span.first == number);
+            reads.runs.extend(run.cloned());
             self.last_verified = number;
+        }
+        // Near known damage, the result of each step decides on the next.
+        if shared.has_flusher_thread()
+            && suspect_after.is_none()
+            && !self.has_seen_damage
+            && shared.damage.len() == 0
+        {
+            self.unconfirmed_after = Some(previous);
+            shared.background_scrub.queue_reads(reads);
+        } else {
+            for position in reads.find_damaged(shared)? {
+                reader.report_missing(Damage::Chunk(position));
+            }
         }
         self.has_seen_damage |= reader.shared.damage.len() > 0;
         if self.last_verified == index.header.number
@@ -123,11 +144,13 @@ impl Scrubber {
     }
 }
 
-/// Reports the damage in checkpoint `number`, and returns the number of bytes read.
-fn verify_checkpoint(
+/// Reports the damage in the manifest of checkpoint `number`, and adds its chunks to `slots`. Returns
+/// the number of bytes of both.
+fn verify_manifest(
     reader: &StoreReader,
     number: CheckpointNumber,
     certified_through: &mut CheckpointNumber,
+    slots: &mut Vec<ChunkSlot>,
 ) -> Result<u64> {
     let shared = &reader.shared;
     let segment = manifest_log::get_segment(number);
@@ -144,16 +167,9 @@ fn verify_checkpoint(
         *certified_through = proof.map_or(number, |proof| proof.certificate.header.number);
     }
     let mut byte_count = MIN_READ_BYTES.max(manifest_byte_count as u64);
-    let slots = Vec::from_iter(ChunkSlot::list_slots(&entry.manifest));
-    for slot in &slots {
+    for slot in ChunkSlot::list_slots(&entry.manifest) {
         byte_count += MIN_READ_BYTES.max(slot.descriptor.byte_count.into());
-    }
-    let reads =
-        slots.chunk_by(ChunkSlot::is_continued_by).flat_map(|all| all.chunks(CHUNKS_PER_READ));
-    for adjacent in reads {
-        for position in shared.chunks.find_damaged(adjacent)? {
-            reader.report_missing(Damage::Chunk(position));
-        }
+        slots.push(slot);
     }
     Ok(byte_count)
 }

@@ -7,7 +7,10 @@ use std::{
     time::Duration,
 };
 
-use quorumsync_storage::{DataDirectory, FlushTarget, MemoryFileSystem, file_system::OpenMode};
+use quorumsync_storage::{
+    Corruption, Damage, DataDirectory, FlushTarget, MaintenanceStatus, MemoryFileSystem,
+    file_system::OpenMode,
+};
 use quorumsync_types::CheckpointNumber;
 
 use crate::{
@@ -200,4 +203,36 @@ fn a_start_overlaps_the_syncs_of_its_sealed_segments() {
     });
     assert!(Node::open_in(&directory, &history).unwrap().writer.is_history_complete());
     assert!(thread_ids.lock().unwrap().len() > 1);
+}
+
+#[test]
+fn hung_scrub_blocks_no_commit_and_its_finding_is_reported_by_the_next_step() {
+    let history = History::generate(7, Shape::SMALL);
+    let disk = MemoryFileSystem::new(7);
+    let (directory, channels) = open_blocking_directory(&disk, &history, |path, mode| {
+        mode == OpenMode::Read && path.starts_with("chunks/")
+    });
+    let mut node = Node::open_in(&directory, &history).unwrap();
+    let flusher = node.writer.get_flusher();
+    flusher.take_over_slow_work();
+    node.sync_through(CheckpointNumber(6)).unwrap();
+    while !flusher.is_flush_due(FlushTarget::Scrub) {
+        node.writer.run_maintenance().unwrap();
+    }
+    let scrub = || flusher.flush(FlushTarget::Scrub).unwrap();
+    run_during_hang(&channels, scrub, || {
+        assert_eq!(node.writer.run_maintenance().unwrap(), MaintenanceStatus::Paused);
+        node.sync_all().unwrap();
+    });
+    while !flusher.is_flush_due(FlushTarget::Scrub) {
+        node.writer.run_maintenance().unwrap();
+    }
+    assert_eq!(node.reader.list_damage(), []);
+
+    disk.corrupt_file("chunks/000000000000.chunks", Corruption::Delete).unwrap();
+    scrub();
+    assert_eq!(node.reader.list_damage(), []);
+    assert_eq!(node.writer.run_maintenance().unwrap(), MaintenanceStatus::Unfinished);
+    let expected = Vec::from_iter(history.list_positions().into_iter().map(Damage::Chunk));
+    assert_eq!(node.reader.list_damage(), expected);
 }

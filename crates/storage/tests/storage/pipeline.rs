@@ -267,7 +267,7 @@ fn commit_writes_a_snapshot_that_a_flusher_has_taken_over_only_when_the_next_is_
     let history = History::generate(5, Shape { window_length: 1, ..Shape::LARGE });
     let disk = MemoryFileSystem::new(5);
     let mut node = Node::open(&disk, &history).unwrap();
-    node.writer.get_flusher().take_over_snapshots();
+    node.writer.get_flusher().take_over_slow_work();
     let count_files =
         |suffix| disk.list_files().iter().filter(|path| path.ends_with(suffix)).count();
     for window in &history.windows {
@@ -289,7 +289,7 @@ fn publish_runs_after_a_scheduled_snapshot<'a>(
     let directory = open_directory(disk, history.ledger.eras.ledger_id()).unwrap();
     let mut node = Node::open_with_run_bytes(&directory, history, 1 << 20).unwrap();
     let flusher = node.writer.get_flusher();
-    flusher.take_over_snapshots();
+    flusher.take_over_slow_work();
     let count_files =
         |suffix| disk.list_files().iter().filter(|path| path.ends_with(suffix)).count();
     let mut run_ends = Vec::new();

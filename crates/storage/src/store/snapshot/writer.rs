@@ -48,8 +48,6 @@ pub(in crate::store) struct SnapshotWriter {
     skipped_cost: Mutex<u64>,
     /// Held while the scheduled snapshot is written.
     write_lock: Mutex<()>,
-    /// See [`crate::StoreFlusher::take_over_snapshots`].
-    pub is_left_to_flusher: AtomicBool,
     /// Whether the store's writer waits for the scheduled snapshot.
     is_awaited: AtomicBool,
 }
@@ -96,8 +94,8 @@ impl SnapshotWriter {
     }
 
     /// Tells whether the next commit has to write the scheduled snapshot.
-    pub fn is_left_to_commit(&self) -> bool {
-        !self.is_left_to_flusher.load(Ordering::Relaxed) && self.is_unstarted()
+    pub fn is_left_to_commit(&self, shared: &Shared) -> bool {
+        !shared.has_flusher_thread() && self.is_unstarted()
     }
 
     /// The index of `published` ends with a run.
@@ -116,7 +114,7 @@ impl SnapshotWriter {
     }
 
     fn should_pause(&self, shared: &Shared, stored_through: CheckpointNumber) -> bool {
-        self.is_left_to_flusher.load(Ordering::Relaxed)
+        shared.has_flusher_thread()
             && !self.is_awaited.load(Ordering::Relaxed)
             && shared.manifests.get_last_number().0 <= stored_through.0 + LIVE_CHECKPOINT_COUNT
     }

@@ -111,7 +111,7 @@ impl Committer {
         // A run is not used, by this process or a later one, unless its checkpoints are durable.
         executor.confirm_state()?;
         let shared = &self.reader.shared;
-        let had_snapshot = shared.snapshot_writer.is_left_to_commit();
+        let had_snapshot = shared.snapshot_writer.is_left_to_commit(shared);
         if executor.has_unpublished() {
             // The logs are durable before anything that derives from them is shown.
             shared.sync_logs_through(executor.get_header())?;

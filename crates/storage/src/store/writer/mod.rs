@@ -214,7 +214,7 @@ impl StoreWriter {
         self.reader.shared.has_unsynced_logs()
             || self.executor.has_unpublished()
             || self.executor.is_batch_full()
-            || self.reader.shared.snapshot_writer.is_left_to_commit()
+            || self.reader.shared.snapshot_writer.is_left_to_commit(&self.reader.shared)
     }
 
     /// Tells whether to commit now rather than on a timer. A commit has a fixed cost (a state root
