@@ -147,3 +147,19 @@ fn replica_stops_before_unknown_rules_without_a_fault() {
     assert_eq!((status.stored_through, status.forked_at), (last, None));
     assert_no_incidents(&cluster);
 }
+
+#[test]
+fn standbys_are_no_roots_of_the_feed() {
+    let mut cluster = Cluster::start_with_feed(1, 4);
+    let count_children = |cluster: &Cluster| -> u64 {
+        (1..4).map(|index| cluster.get_status(authority(index)).feed_child_count).sum()
+    };
+    assert!(count_children(&cluster) > 0);
+    cluster.close_era(|next| next.standbys = next.members.split_off(1));
+    cluster.run_load(20, 5);
+    assert_eq!(count_children(&cluster), 0);
+    for id in (0..4).map(mirror) {
+        assert!(cluster.get_status(id).feed_parent.is_some(), "{id} has no feed parent");
+    }
+    assert_no_incidents(&cluster);
+}

@@ -43,6 +43,11 @@ impl FeedPool {
         }
     }
 
+    /// Adopts the capacity of the current era.
+    pub fn update_capacity(&mut self, config: &SyncConfig) {
+        self.capacity = compute_pool_capacity(config);
+    }
+
     pub fn add_batch(&mut self, batch: &FeedBatch, digests: Vec<UpdateDigest>, now: Duration) {
         if self.batches.contains_key(&batch.commitment) {
             return;

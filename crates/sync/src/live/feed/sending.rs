@@ -199,10 +199,10 @@ impl Feed {
     }
 }
 
-/// An authority publishes only what it builds, so one that lags is no root.
+/// An authority publishes only what it builds, so one that lags or is not a member is no root.
 fn is_relay(state: &State) -> bool {
     match state.progress.mode {
-        Mode::Live => true,
+        Mode::Live => !state.is_authority() || state.is_member(state.node_id()),
         Mode::Recovering => !state.is_authority(),
         Mode::CatchingUp => false,
     }
