@@ -209,7 +209,7 @@ impl Refills {
         let now = state.now();
         let idle = state
             .list_usable_peers()
-            .filter(|peer| peer.id.is_authority() && !self.requests.contains_key(&peer.id));
+            .filter(|peer| state.is_member(peer.id) && !self.requests.contains_key(&peer.id));
         let mut idle = Vec::from_iter(idle);
         idle.sort_by_key(|peer| (peer.count_failures(now), !peer.is_in_zone, peer.tiebreaker));
         let parts = if idle.is_empty() { Vec::new() } else { parts() };
