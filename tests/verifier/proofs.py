@@ -135,6 +135,7 @@ class Verifier:
         headers = [*ancestors, self._verify_certificate(proof)]
         for parent, child in pairwise(headers):
             is_parent = hash_header(parent) == child.parent_digest
+            is_parent &= parent.number + 1 == child.number
             require(is_parent, f"checkpoint {child.number} has another parent")
         return headers[0]
 

@@ -158,13 +158,14 @@ impl Certifier {
         &self,
         after: CheckpointNumber,
         certificate: VerifiedCertificate,
+        eras: &EraTable,
     ) -> Result<(VerifiedWindow, Vec<VerifiedChunk>), InvalidData> {
         let (mut manifests, mut chunks) = (Vec::new(), Vec::new());
         for (_, checkpoint) in self.unstored.range(after.next()..=certificate.header.number) {
             chunks.extend(checkpoint.manifest.verify_chunks(checkpoint.chunks.clone())?);
             manifests.push(checkpoint.manifest.clone());
         }
-        Ok((VerifiedWindow::new(manifests, certificate)?, chunks))
+        Ok((VerifiedWindow::new(manifests, certificate, eras)?, chunks))
     }
 
     /// Drops what the store now holds. Returns the unverified votes, of checkpoints that are due

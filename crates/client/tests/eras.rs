@@ -116,3 +116,29 @@ async fn read_that_races_a_handover_is_repeated() {
     mirror.get_verified_balances(&[AccountId(0)], Consistency::Current, &eras).await.unwrap_err();
     assert_eq!(request_count.load(Ordering::Relaxed), 2);
 }
+
+#[tokio::test]
+async fn closed_era_cannot_prove_a_current_header_as_the_ancestor_of_its_own() {
+    let closed_at_ms = read_unix_ms();
+    let ledger = create_ledger(closed_at_ms, 1);
+    let eras = ledger.eras.clone();
+    let read_balances = async move |Query(query): Query<ReadQuery>| {
+        let (number, consistency) = (CheckpointNumber(50), query.to_consistency().unwrap());
+        // The honest members of era 1 sign the freshness statements.
+        let mut reply = create_balances_reply(&ledger, number, closed_at_ms, consistency);
+        let mut proof: BalanceProof = reply.proof.unwrap().decode_value().unwrap();
+        let forged = proof.checkpoint.certificate.header.with_era(EraNumber(1), None);
+        let parent_digest = forged.compute_digest();
+        let child =
+            CheckpointHeader { number: CLOSING, parent_digest, ..ledger.genesis.to_header() };
+        proof.checkpoint =
+            CheckpointProof { ancestors: vec![forged], certificate: ledger.certify(child) };
+        reply.context = ReadContext::new(&forged, consistency.label());
+        reply.proof = Some(Base64::from_value(&proof));
+        Json(reply)
+    };
+    let mirror = start_mirror(Router::new().route("/v1/balances", post(read_balances))).await;
+    let result = mirror.get_verified_balances(&[AccountId(0)], Consistency::Current, &eras).await;
+    let error = result.unwrap_err();
+    assert!(format!("{error:?}").contains("parent header"), "{error:?}");
+}

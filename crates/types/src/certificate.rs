@@ -60,17 +60,24 @@ pub struct VerifiedCertificate(Arc<Certificate>);
 
 impl VerifiedCertificate {
     /// Verifies that `ancestors`, oldest first, are the headers just before the certified one.
+    ///
+    /// A digest alone does not suffice: the leaked keys of a closed era can certify a child of any
+    /// header, such as one with the newest era and number.
     pub fn verify_ancestors<'a>(
         &self,
         ancestors: impl DoubleEndedIterator<Item = &'a CheckpointHeader>,
+        eras: &EraTable,
     ) -> Result<(), InvalidData> {
         let mut child = self.header;
         for ancestor in ancestors.rev() {
-            require_match(
-                ancestor.compute_digest() == child.parent_digest,
-                "parent header",
-                child.number,
-            )?;
+            let is_era_valid = match eras.get_era(child.era) {
+                Some(era) if era.first_checkpoint == child.number => era.is_preceded_by(ancestor),
+                _ => (ancestor.era, ancestor.next_era) == (child.era, None),
+            };
+            let is_parent = is_era_valid
+                && child.number.0.checked_sub(1) == Some(ancestor.number.0)
+                && ancestor.compute_digest() == child.parent_digest;
+            require_match(is_parent, "parent header", child.number)?;
             child = *ancestor;
         }
         Ok(())

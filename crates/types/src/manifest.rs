@@ -67,7 +67,7 @@ pub struct ManifestWindow {
 
 impl ManifestWindow {
     pub fn verify(self, eras: &EraTable) -> Result<VerifiedWindow, InvalidData> {
-        VerifiedWindow::new(self.manifests, self.certificate.verify(eras)?)
+        VerifiedWindow::new(self.manifests, self.certificate.verify(eras)?, eras)
     }
 }
 
@@ -83,6 +83,7 @@ impl VerifiedWindow {
     pub fn new(
         manifests: Vec<Manifest>,
         certificate: VerifiedCertificate,
+        eras: &EraTable,
     ) -> Result<Self, InvalidData> {
         let byte_count: usize = manifests.iter().map(encoded_len).sum();
         let within_limits =
@@ -92,7 +93,7 @@ impl VerifiedWindow {
             return Err(InvalidData::malformed("window size", detail));
         };
         require_match(last.header == certificate.header, "last header", certificate.header.number)?;
-        certificate.verify_ancestors(ancestors.iter().map(|manifest| &manifest.header))?;
+        certificate.verify_ancestors(ancestors.iter().map(|manifest| &manifest.header), eras)?;
         manifests.iter().try_for_each(Manifest::check_roots)?;
         Ok(Self { manifests: manifests.into(), certificate })
     }

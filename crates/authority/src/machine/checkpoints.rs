@@ -157,7 +157,7 @@ impl Checkpoints {
         for milestone in [Milestone::Signed, Milestone::Certified] {
             replica.record_milestones(context, after, self.submitted_through, milestone);
         }
-        match self.certifier.create_window(after, certificate) {
+        match self.certifier.create_window(after, certificate, &context.eras) {
             Ok((window, chunks)) => context.push_action(Action::StoreCheckpoints(window, chunks)),
             Err(error) => context.report_fork(self.submitted_through, error),
         }

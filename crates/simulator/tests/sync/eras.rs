@@ -163,3 +163,20 @@ fn standbys_are_no_roots_of_the_feed() {
     }
     assert_no_incidents(&cluster);
 }
+
+#[test]
+fn mirror_whose_store_continues_a_closed_era_is_not_current() {
+    for closing_number in [3, 6] {
+        let mut cluster = Cluster::start(1, 4, 2);
+        cluster.create_history(6, 1);
+        cluster.wait_until_current(mirror(0), 10 * SECOND);
+        let store = cluster.get_process(mirror(0)).store;
+        let header = store.read_header(CheckpointNumber(closing_number)).unwrap();
+        let ledger = &cluster.chain.ledger;
+        let transition = ledger.create_transition(ledger.describe_era(&[0, 1, 2, 3], &[]), header);
+        let message = Message::Sync(SyncMessage::Era(Box::new(transition)));
+        cluster.send_message(authority(0), mirror(0), message);
+        cluster.run_for(SECOND);
+        assert_eq!(cluster.read_current(mirror(0), 3 * SECOND), None, "{closing_number}");
+    }
+}

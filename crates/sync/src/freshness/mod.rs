@@ -252,6 +252,8 @@ impl Freshness {
         certified_through: CheckpointNumber,
     ) -> Duration {
         let era = self.follow_era(state);
+        // A member that has yet to learn of the closing certificate reports a lower height.
+        let certified_through = certified_through.max(era.first_checkpoint.previous());
         if is_far_behind(state) {
             self.relayed.discard_client_nonces();
         }

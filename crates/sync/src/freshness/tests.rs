@@ -199,3 +199,12 @@ fn mirror_that_is_far_behind_probes_only_at_the_idle_rate() {
     assert_eq!(outputs.iter().filter(|output| output.direct_nonce.is_some()).count(), 2);
     assert!(outputs.iter().all(|output| output.requests.is_empty()));
 }
+
+#[test]
+fn members_that_have_not_entered_the_era_satisfy_no_probe_below_its_start() {
+    let mut mirror = Mirror::new();
+    mirror.ledger.append_era(CheckpointNumber(5), &[0]);
+    let nonce = mirror.advance_ms(1).direct_nonce.unwrap();
+    mirror.answer_probe(nonce, 0);
+    assert!(!mirror.is_fresh_since(mirror.time_ms));
+}

@@ -47,9 +47,12 @@ impl SyncMachine {
     }
 
     fn may_answer_reads(&self) -> bool {
+        let (eras, stored) = (&self.state.config.eras, &self.state.progress.stored);
         self.get_forked_at().is_none()
             && !self.repairer.may_lack_history
-            && self.state.config.eras.has_era_after(&self.state.progress.stored)
+            && eras.has_era_after(stored)
+            // A false branch from the keys of a closed era can exceed every height in a probe reply.
+            && !eras.is_beyond_era(stored)
     }
 
     /// Sets the [`crate::StoreReport::is_history_complete`] that holds until the next report.

@@ -39,6 +39,13 @@ impl EraTable {
         number <= self.get_current().number()
     }
 
+    /// Tells whether `header` is at or after the checkpoint that closed its era, and is not that one.
+    pub fn is_beyond_era(&self, header: &CheckpointHeader) -> bool {
+        self.get_era(header.era.next()).is_some_and(|next| {
+            header.number.next() >= next.first_checkpoint && !next.is_preceded_by(header)
+        })
+    }
+
     /// Verifies and appends `transition`. Returns `false` if the table already has it.
     pub fn add_transition(&self, transition: EraTransition) -> Result<bool, InvalidData> {
         if let Some(known) = self.get_era(transition.next.number)

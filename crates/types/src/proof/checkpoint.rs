@@ -39,7 +39,7 @@ impl CheckpointProof {
                 format!("{} ancestors exceed one window", self.ancestors.len()),
             ));
         }
-        self.certificate.clone().verify(eras)?.verify_ancestors(self.ancestors.iter())?;
+        self.certificate.clone().verify(eras)?.verify_ancestors(self.ancestors.iter(), eras)?;
         // This keeps the leaked keys of a closed era from proving anything about a later time.
         let header = &self.certificate.header;
         let closing = eras.get_era(header.era.next()).and_then(|it| it.parent_certificate.as_ref());

@@ -172,3 +172,48 @@ fn change_has_a_bounded_lifetime_and_requires_a_ready_quorum() {
     assert_eq!(get_invalid_field(change.check_time(change.expires_at_ms)), "expires_at_ms");
     assert_eq!(get_invalid_field(change.check_time(0)), "created_at_ms");
 }
+
+#[test]
+fn ancestor_is_of_the_certifying_era_or_is_the_known_closing_header() {
+    let ledger = create_two_eras();
+    let closing = ledger.eras.get_current().to_transition().unwrap().certificate.header;
+    let to_header = |number, era| create_header(&ledger, number).with_era(EraNumber(era), None);
+    let rival = CheckpointHeader { state_root: Digest::default(), ..closing };
+    let early_closing = CheckpointHeader { number: CheckpointNumber(4), ..closing };
+    for (ancestor, child, is_valid) in [
+        (to_header(4, 0), to_header(5, 0), true),
+        (to_header(10, 1), to_header(11, 1), true),
+        (closing, to_header(10, 1), true),
+        (to_header(50, 1), to_header(5, 0), false),
+        (to_header(50, 0), to_header(5, 0), false),
+        (to_header(3, 0), to_header(5, 0), false),
+        (to_header(4, 1), to_header(5, 0), false),
+        (early_closing, to_header(5, 0), false),
+        (rival, to_header(10, 1), false),
+        (to_header(9, 1), to_header(10, 1), false),
+        (to_header(0, 0), to_header(0, 0), false),
+    ] {
+        let child = CheckpointHeader { parent_digest: ancestor.compute_digest(), ..child };
+        let proof =
+            CheckpointProof { ancestors: vec![ancestor], certificate: ledger.certify(child) };
+        assert_eq!(proof.verify(&ledger.eras).is_ok(), is_valid, "{ancestor:?} before {child:?}");
+    }
+}
+
+#[test]
+fn window_of_a_closed_era_cannot_hold_a_later_checkpoint() {
+    let (ledger, cut) = (create_two_eras(), Cut::default());
+    let create_manifest = |number, parent_digest| {
+        let (cut_digest, chunk_list_root) = (cut.compute_digest(), compute_chunk_list_root(&[]));
+        let header = create_header(&ledger, number);
+        let header = CheckpointHeader { parent_digest, cut_digest, chunk_list_root, ..header };
+        Manifest { header, chunks: Vec::new(), cut: cut.clone() }
+    };
+    for (first_number, is_valid) in [(4, true), (50, false)] {
+        let first = create_manifest(first_number, CheckpointDigest::default());
+        let last = create_manifest(5, first.header.compute_digest());
+        let certificate = ledger.certify(last.header);
+        let window = ManifestWindow { manifests: vec![first, last], certificate };
+        assert_eq!(window.verify(&ledger.eras).is_ok(), is_valid, "{first_number}");
+    }
+}
