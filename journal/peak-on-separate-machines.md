@@ -48,3 +48,7 @@ The clients' first machine lost up to 1.5 cores, and the load ran up to 18 s lat
 The 13 authorities' return did more harm than their absence. While they caught up, the median time of agreement rose from 126 to 256 ms, and the others refused updates.
 
 Half of the authorities ran with jemalloc's `oversize_threshold:0`, which keeps large freed buffers. Their machines used 3.64 cores against 3.61, so it was not adopted.
+
+## Stripes
+
+**The question** is the same, now with a build that contains them, and with the same scenarios and kinds of machines.
