@@ -5,6 +5,7 @@ import os
 import re
 import signal
 import ssl
+import subprocess
 from collections.abc import Iterator
 from dataclasses import dataclass
 from datetime import datetime
@@ -52,6 +53,7 @@ def mirror(cluster: Cluster, tmp_path: Path) -> Iterator[SecuredMirror]:
     run_command(
         *("openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=mirror"),
         *("-addext", f"subjectAltName=IP:{address.split(':')[0]}"),
+        *("-addext", "basicConstraints=critical,CA:FALSE"),
         *("-keyout", key, "-out", certificate),
     )
     context = ssl.create_default_context(cadata=certificate.read_text())
@@ -78,6 +80,22 @@ def test_only_health_checks_need_no_token(mirror: SecuredMirror) -> None:
         expected = 200 if route in ("/livez", "/readyz") else 401
         for token in None, NEW_TOKEN:
             assert mirror.fetch_status_code(route, token) == expected, route
+
+
+def test_client_trusts_only_the_certificates_of_the_system(
+    mirror: SecuredMirror, tmp_path_factory: pytest.TempPathFactory
+) -> None:
+    url = str(mirror.http.base_url).replace("//", f"//{OLD_TOKEN}@")
+    command = ["quorumsync", "evidence", "list", url]
+    environment = {"PATH": os.environ["PATH"]}
+    result = subprocess.run(command, env=environment, capture_output=True, timeout=TIMEOUT_S)
+    assert result.returncode == 1
+    assert b"certificate" in result.stderr
+
+    certificate_path = tmp_path_factory.mktemp("trusted") / "mirror.crt"
+    certificate_path.write_text((mirror.directory / "tls.crt").read_text("utf-8-sig"))
+    run_command(*command, env=environment | {"SSL_CERT_DIR": str(certificate_path.parent)})
+    run_command(*command, env=environment | {"SSL_CERT_FILE": str(certificate_path)})
 
 
 def test_reload_replaces_the_tokens_unless_one_is_invalid(mirror: SecuredMirror) -> None:

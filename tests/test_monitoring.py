@@ -4,6 +4,7 @@ import json
 import re
 import shutil
 import socket
+import time
 from collections.abc import Iterator
 from functools import partial
 from typing import Any
@@ -126,6 +127,12 @@ def test_every_kind_of_problem_is_documented(prometheus: httpx.Client) -> None:
 def test_every_series_of_an_honest_node_is_kept(cluster: Cluster, prometheus: httpx.Client) -> None:
     text = "".join(
         httpx.get(f"{cluster.get_url(node)}/metrics").text for node in (AUTHORITIES[0], MIRROR)
+    )
+    # A series can be newer than the last successful scrape.
+    query = f"timestamp(up) > {time.time()} and up == 1"
+    wait_until(
+        lambda: len(run_query(prometheus, query)) == len(AUTHORITIES) + 1,
+        "every node is scraped again",
     )
     for label, pattern in [("__name__", r"^quorumsync_\w+"), ("kind", r'kind="(\w+)"')]:
         dropped = set(re.findall(pattern, text, re.MULTILINE))
