@@ -4,7 +4,7 @@
 //! bytes are intact, and the index that it belongs at its location.
 
 use quorumsync_types::{
-    MAX_UPDATE_BYTES, OFFSET_BYTES, PublicKey, Update, UpdateView, find_invalid_signatures,
+    MAX_UPDATE_BYTES, OFFSET_BYTES, Update, UpdateView, find_invalid_signatures,
 };
 
 use super::{SavedUpdate, StoreReader, UpdateLocation, chunk_log::ChunkSlot, index::IndexView};
@@ -31,9 +31,8 @@ impl StoreReader {
         let length = (end.saturating_sub(start) as usize).min(MAX_UPDATE_BYTES);
         let bytes = file.read_range(chunk_offset + u64::from(start), length)?;
         let update = bytes.and_then(|bytes| Update::parse(bytes.into()).ok());
-        // Zeros are a valid signature of any message for the zero key.
-        let Some(update) = update.filter(|update| *update.view().signer != PublicKey([0; 32]))
-        else {
+        // For a key of small order, one signature is valid for any message. Zeroed bytes can form both.
+        let Some(update) = update.filter(|update| !update.view().signer.is_weak()) else {
             return Ok(None);
         };
         Ok(index.has_id(&self.shared.run_files, location, &update.id())?.then_some(update))

@@ -36,11 +36,13 @@ fn damage_fails_a_page_only_if_it_alters_the_entry() {
     assert!(chunk.bytes().len() > 64 << 10 && range.len() == MIN_UPDATE_BYTES);
     let next_offsets =
         [next_range.start, next_range.end].map(|offset| (offset as u32).to_le_bytes());
+    let identity_and_zeros = [vec![1], vec![0; range.len() - 25]].concat();
 
     for (description, offset, bytes, is_affected) in [
         ("another update", next_range.start, vec![7; 100], false),
         ("the amount", range.start + 72, vec![0xff], true),
         ("zeros after the ID", range.start + 24, vec![0; range.len() - 24], true),
+        ("the identity as key, then zeros", range.start + 24, identity_and_zeros, true),
         ("the offsets of the next update", 4, next_offsets.concat(), true),
         ("offsets beyond the file", 4, vec![0xf0, 0xff, 0xff, 0x7f, 0xff, 0xff, 0xff, 0x7f], true),
     ] {
