@@ -90,8 +90,9 @@ fn create_builder(
             anyhow::Ok(())
         })
     })?;
-    let has_unknown_ids = through > CheckpointNumber::GENESIS && first == through.next();
-    Ok((builder, has_unknown_ids.then_some(through)))
+    // A mirror can claim any `through`, also one beyond `number`.
+    let has_unknown_ids = through > CheckpointNumber::GENESIS && first <= through.next();
+    Ok((builder, has_unknown_ids.then_some(through.min(number))))
 }
 
 /// Checks all that does not depend on earlier checkpoints.
