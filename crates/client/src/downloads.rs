@@ -15,7 +15,7 @@ use crate::{ClientError, MirrorClient, NodeClient, reply::ReplyLimits};
 
 const MAX_PARALLEL_REQUESTS: usize = 16;
 /// A download that its own link limits would only get slower if it also ran on the next mirror.
-const HEDGE_DELAY: Duration = Duration::from_secs(5);
+pub(crate) const DOWNLOAD_HEDGE_DELAY: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -113,7 +113,7 @@ impl MirrorClient {
     ) -> Result<T, ClientError> {
         let deadline = Instant::now() + RETRY_TIMEOUT;
         loop {
-            match self.read_hedged(HEDGE_DELAY, &read).await {
+            match self.read_hedged(DOWNLOAD_HEDGE_DELAY, &read).await {
                 Err(error) if error.is_transient() && Instant::now() < deadline => {
                     sleep(RETRY_DELAY).await
                 }

@@ -29,6 +29,8 @@ const HEDGE_DELAY: Duration = Duration::from_millis(250);
 const CONTRADICTION_DELAY: Duration = Duration::from_millis(600);
 /// After one mirror has refused a request itself, another counts as hung if `/livez` takes this long.
 const LIVENESS_TIMEOUT: Duration = Duration::from_millis(600);
+/// The same for the cheapest read, which a mirror without a watermark refuses only after a second.
+const READ_PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_PARALLEL_BATCHES: usize = 8;
 
 /// A client of several mirrors of one ledger. Clones share their connections and their state.
@@ -280,10 +282,16 @@ impl MirrorClient {
     }
 }
 
-/// Completes once `refused` is cancelled and `mirror` then leaves a liveness request unanswered.
+/// Completes once `refused` is cancelled and `mirror` then leaves a liveness request or the cheapest
+/// read unanswered. A proxy can answer the first by itself.
 async fn wait_until_hung(mirror: &NodeClient, refused: &CancellationToken) {
     refused.cancelled().await;
-    while timeout(LIVENESS_TIMEOUT, mirror.check_liveness()).await.is_ok() {
+    let any_checkpoint = Consistency::AtLeast(CheckpointNumber::GENESIS);
+    while timeout(LIVENESS_TIMEOUT, mirror.check_liveness()).await.is_ok()
+        && timeout(READ_PROBE_TIMEOUT, mirror.get_balance(AccountId(0), any_checkpoint))
+            .await
+            .is_ok()
+    {
         sleep(LIVENESS_TIMEOUT).await;
     }
 }

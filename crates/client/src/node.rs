@@ -168,8 +168,7 @@ impl NodeClient {
     ) -> Result<HistoryReply, ClientError> {
         let reply = self.get_history(account, HistoryQuery { proof: true, ..query }).await?;
         require_match(reply.account == account, "the request", reply.context.checkpoint)?;
-        let order = query.order.unwrap_or_default();
-        self.verify_in_any_era(eras, || reply.verify(order, eras)).await?;
+        self.verify_in_any_era(eras, || reply.verify(query, eras)).await?;
         Ok(reply)
     }
 

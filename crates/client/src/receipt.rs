@@ -24,7 +24,7 @@ impl Receipt {
     pub fn from_proof(proof: InclusionProof, eras: &EraTable) -> Result<Vec<Self>, InvalidData> {
         let (header, updates) = proof.verify(eras)?;
         let (checkpoint_digest, proof) = (header.compute_digest(), Arc::new(proof));
-        let to_receipt = |ProvenUpdate { update, outcome }| Self {
+        let to_receipt = |ProvenUpdate { update, outcome, .. }| Self {
             id: update.id(),
             digest: update.compute_digest(),
             checkpoint: header.number,

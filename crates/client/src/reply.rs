@@ -36,6 +36,8 @@ impl ReplyLimits {
     /// Holds a history page with its 16 chunks and checkpoint proofs in Base64.
     pub const PROVEN_PAGE: Self = Self::from_max_bytes(24 << 20);
     pub const LARGEST: Self = Self::from_max_bytes(64 << 20);
+    /// Holds the stream line of a checkpoint with 500,000 transfers.
+    pub const FILE_LINE: Self = Self { max_tokens: 1 << 24, ..Self::from_max_bytes(512 << 20) };
     /// Holds the longest checkpoint proof with one update of the largest size.
     const PROOF_BYTES: usize = 256 << 10;
     /// Holds one balance with its leaf and tree path.

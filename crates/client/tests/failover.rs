@@ -330,13 +330,14 @@ async fn refusal_waits_for_a_slow_mirror_but_not_for_a_hung_one() {
         Router::new().fallback(refuse),
         Router::new().fallback(pending::<()>),
         Router::new().route("/v1/balances", post(answer_slowly)),
+        Router::new().route("/livez", get("ok")).fallback(pending::<()>),
     ];
     let mirrors = join_all(routers.map(start_mirror)).await;
     let read_balances = async |indexes: [usize; 2]| {
         let client = MirrorClient::new(indexes.map(|index| mirrors[index].url().clone()).into());
         client.unwrap().get_balances(&ACCOUNTS, Consistency::Current).await
     };
-    for indexes in [[0, 1], [1, 0]] {
+    for indexes in [[0, 1], [1, 0], [0, 3], [3, 0]] {
         // The hung request would end after 15 s, with a transient error that takes precedence.
         assert_eq!(read_balances(indexes).await.unwrap_err().code(), Some(ErrorCode::NotFound));
     }

@@ -127,6 +127,26 @@ async fn mirror_exports_equal_those_of_its_directory_and_verify_offline() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn verify_reports_the_ids_that_a_mirror_hides_with_a_false_oldest_checkpoint() {
+    let cluster = Cluster::start();
+    let last = save_operations(&cluster, &[(1, create_transfer(2, 1))]).await[0].checkpoint.next();
+    let claim_pruning = |path: &str, body: &mut Vec<u8>| match path {
+        "/v1/checkpoints/1" => body.clear(),
+        "/v1/balances" => {
+            let mut reply: BalancesReply = serde_json::from_slice(body).unwrap();
+            reply.context.oldest_checkpoint = Some(CheckpointNumber(u64::MAX));
+            *body = serde_json::to_vec(&reply).unwrap();
+        }
+        _ => {}
+    };
+    let liar = start_proxy(cluster.get_url(MIRROR), claim_pruning).await;
+    let command = format!("verify {liar} --from {last} --through {last}");
+    let output = block_in_place(|| cluster.run_read(&command));
+    let expected = format!("repeats an ID of the pruned checkpoints through {}", last.previous());
+    assert!(output.contains(&expected), "{output}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn statement_is_complete_only_if_the_history_proves_it() {
     let cluster = Cluster::start();
     // The second and third cancel. The last two are outside the history and the period.
@@ -149,7 +169,7 @@ async fn statement_is_complete_only_if_the_history_proves_it() {
     let (mirror, eras) = (cluster.connect_to(MIRROR), &cluster.ledger.eras);
     let page = retry_while_behind(|| mirror.get_verified_history(AccountId(2), query, eras)).await;
     assert_eq!((page.entries.len(), page.proofs.len()), (5, 5));
-    assert!(page.verify(HistoryOrder::Asc, eras).is_err());
+    assert!(page.verify(HistoryQuery::default(), eras).is_err());
 
     let command = format!("export statement --account 2 --through {}", receipts[4].checkpoint);
     let csv = block_in_place(|| {

@@ -65,6 +65,10 @@ impl HistoryQuery {
 #[schema(value_type = String, pattern = "^[0-9]{1,19}-[0-9]{1,9}$")]
 pub struct HistoryCursor(pub (CheckpointNumber, u32));
 
+impl HistoryCursor {
+    const MAX: Self = Self((CheckpointNumber(u64::MAX), u32::MAX));
+}
+
 impl fmt::Display for HistoryCursor {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (checkpoint, index) = self.0;
@@ -121,37 +125,48 @@ impl HistoryReply {
         self.entries.chunk_by(|left, right| left.update.checkpoint == right.update.checkpoint)
     }
 
-    /// Verifies that each entry is saved, is in the account's history, and is listed once and in
-    /// `order`. No proof covers `balance_after`, the reply's checkpoint, or that no entry is missing.
-    pub fn verify(&self, order: HistoryOrder, eras: &EraTable) -> Result<(), InvalidData> {
+    /// Verifies that each entry is saved and is in the account's history, and that the entries lie between
+    /// the cursor of `query` and `next`, in its order. So successive pages list no entry twice.
+    ///
+    /// No proof covers `balance_after`, the reply's checkpoint, or that no entry is missing.
+    pub fn verify(&self, query: HistoryQuery, eras: &EraTable) -> Result<(), InvalidData> {
         let number = self.context.checkpoint;
         eras.check_ledger_id(self.context.ledger_id)?;
         require_match(self.list_groups().count() == self.proofs.len(), "the proof count", number)?;
         let is_selected =
             |entry: &HistoryRecord| entry.update.is_in_history(|other| other == self.account);
         require_match(self.entries.iter().all(is_selected), "the entries' account", number)?;
-        let mut numbers = Vec::from_iter(self.entries.iter().map(|entry| entry.update.checkpoint));
-        if order == HistoryOrder::Desc {
-            numbers.reverse();
+        let mut groups = Vec::from_iter(self.list_groups().map(Vec::from_iter).zip(&self.proofs));
+        let (start, end) = match query.order.unwrap_or_default() {
+            HistoryOrder::Asc => (query.cursor.unwrap_or_default(), self.next),
+            HistoryOrder::Desc => {
+                groups.reverse();
+                groups.iter_mut().for_each(|(entries, _)| entries.reverse());
+                (self.next, query.cursor.unwrap_or(HistoryCursor::MAX))
+            }
+        };
+        let mut positions = Vec::new();
+        for (entries, proof) in groups {
+            positions.extend(verify_entries(entries.into_iter(), proof, eras)?);
         }
-        require_match(numbers.is_sorted(), "the entries' order", number)?;
-        self.list_groups().zip(&self.proofs).try_for_each(|(entries, proof)| match order {
-            HistoryOrder::Asc => verify_entries(entries.iter(), proof, eras),
-            HistoryOrder::Desc => verify_entries(entries.iter().rev(), proof, eras),
-        })
+        let is_ordered = positions.is_sorted_by(|left, right| left < right);
+        require_match(is_ordered, "the entries' order", number)?;
+        let is_in_range = start <= end && positions.iter().all(|it| (start..end).contains(it));
+        require_match(is_in_range, "the page's cursor or next", number)
     }
 }
 
-/// Verifies that `proof` reveals exactly `entries`, which are in execution order.
+/// Verifies that `proof` reveals exactly `entries`, which are in execution order. Returns their positions.
 pub(crate) fn verify_entries<'a>(
     mut entries: impl Iterator<Item = &'a HistoryRecord> + Clone,
     proof: &Base64,
     eras: &EraTable,
-) -> Result<(), InvalidData> {
+) -> Result<Vec<HistoryCursor>, InvalidData> {
     let updates = Vec::from_iter(entries.clone().map(|entry| entry.update.clone()));
-    let header = verify_records(&updates, Some(proof), eras)?;
+    let (header, indexes) = verify_records(&updates, Some(proof), eras)?;
     let has_time = entries.all(|entry| entry.timestamp_ms == header.timestamp_ms);
-    require_match(has_time, "timestamp_ms", header.number)
+    require_match(has_time, "timestamp_ms", header.number)?;
+    Ok(indexes.into_iter().map(|index| HistoryCursor((header.number, index))).collect())
 }
 
 /// An update that the account paid, with any outcome, or an applied transfer that it received.

@@ -76,7 +76,7 @@ impl CheckpointUpdates {
     /// Returns its header, whose `update_count` shows whether the list is the whole checkpoint. No
     /// proof shows that a filtered list is complete; a proven balance does.
     pub fn verify(&self, eras: &EraTable) -> Result<CheckpointHeader, InvalidData> {
-        let header = verify_records(&self.updates, self.proof.as_ref(), eras)?;
+        let (header, _) = verify_records(&self.updates, self.proof.as_ref(), eras)?;
         self.context.check_header(&header).map(|()| header)
     }
 }

@@ -110,7 +110,7 @@ impl UpdateReply {
             .update
             .as_ref()
             .ok_or_else(|| InvalidData::malformed("update", "the reply has none"))?;
-        let header = verify_records(std::slice::from_ref(claimed), self.proof.as_ref(), eras)?;
+        let (header, _) = verify_records(std::slice::from_ref(claimed), self.proof.as_ref(), eras)?;
         require_match(self.status == UpdateStatus::Saved, "the reply's status", header.number)?;
         if self.context.checkpoint <= header.number {
             self.context.check_header(&header)?;
@@ -137,18 +137,19 @@ pub struct AbsenceReply {
     pub next: Option<CheckpointNumber>,
 }
 
-/// Returns the proven header if `proof` reveals exactly the updates in `claimed`.
+/// Returns the proven header and each update's index if `proof` reveals exactly the updates in `claimed`.
 pub(super) fn verify_records(
     claimed: &[UpdateRecord],
     proof: Option<&Base64>,
     eras: &EraTable,
-) -> Result<CheckpointHeader, InvalidData> {
+) -> Result<(CheckpointHeader, Vec<u32>), InvalidData> {
     let (header, proven) = decode_proof::<InclusionProof>(proof)?.verify(eras)?;
+    let indexes = proven.iter().map(|proven| proven.index).collect();
     let proven: Vec<_> = proven
         .iter()
         .map(|proven| UpdateRecord::new(proven.update.view(), header.number, proven.outcome))
         .collect();
     let are_distinct = claimed.is_sorted_by(|left, right| left.id < right.id);
     require_match(are_distinct && proven == claimed, "the reply's update", header.number)
-        .map(|()| header)
+        .map(|()| (header, indexes))
 }

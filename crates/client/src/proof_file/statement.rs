@@ -7,12 +7,17 @@ use quorumsync_types::{
 
 use super::{ProofLine, ProvenCheckpoint, StateProof, StatementBalance, StatementReport};
 use crate::{
-    ClientError, MirrorClient,
+    ClientError, MirrorClient, NodeClient,
     api::{
         Amount, ApiError, Base64, Consistency, HistoryCursor, HistoryQuery, HistoryRecord,
         MAX_HISTORY_LIMIT,
     },
+    downloads::DOWNLOAD_HEDGE_DELAY,
 };
+
+/// A statement is compared with a proven balance after about this many bytes of proofs, which stay in
+/// memory until then. For each comparison the mirror rebuilds a state.
+const SEGMENT_BYTES: usize = 32 << 20;
 
 /// A [`StatementBalance`] whose proofs are verified.
 #[derive(Clone, Copy)]
@@ -129,17 +134,59 @@ impl MirrorClient {
         opening_line.state.eras = eras.iter_transitions(EraNumber::GENESIS).collect();
         handle_line(ProofLine::Opening(opening_line))?;
         let (mut running, mut entry_ids) = (RunningBalance::new(opening), Vec::new());
-        let mut next = Some(HistoryCursor((first.next(), 0)));
-        while let Some(cursor) = next {
-            let lines;
-            (lines, running, next) = self.read_entries(running, cursor, closing, eras).await?;
-            for (entries, proof) in lines {
+        let mut start = first;
+        while start < last {
+            let mut result = self.read_segment(running, start, closing, eras).await;
+            // The pages came from any mirror, and the one that lied need not be the one that failed.
+            if result.is_err() && self.list_mirrors().len() > 1 {
+                let read_alone = |mirror: &NodeClient| {
+                    let client = Self::from(mirror.clone());
+                    async move { client.read_segment(running, start, closing, eras).await }
+                };
+                result = self.read_hedged(DOWNLOAD_HEDGE_DELAY, read_alone).await;
+            }
+            let groups;
+            (groups, running, start) = result?;
+            for (entries, proof) in groups {
                 entry_ids.extend(entries.iter().map(|entry| entry.update.id));
                 handle_line(ProofLine::Entries { entries, proof })?;
             }
         }
         handle_line(ProofLine::Closing(closing_line))?;
         Ok(running.finish(closing, entry_ids).map_err(ClientError::from)?)
+    }
+
+    /// Reads the entries after checkpoint `start`, through the returned one, whose proven balance they
+    /// explain. Until then a page can hide an omission with a false `balance_after` or `next`.
+    async fn read_segment(
+        &self,
+        mut running: RunningBalance,
+        start: CheckpointNumber,
+        closing: ProvenBalance,
+        eras: &EraTable,
+    ) -> Result<(Vec<EntryGroup>, RunningBalance, CheckpointNumber), ClientError> {
+        let (mut groups, mut byte_count) = (Vec::new(), 0);
+        let (mut cursor, mut unproven) = (HistoryCursor((start.next(), 0)), running);
+        while byte_count < SEGMENT_BYTES || cursor.0.0 == start.next() {
+            let (page, next);
+            (page, unproven, next) = self.read_entries(unproven, cursor, closing, eras).await?;
+            byte_count += page.iter().map(|(_, proof)| proof.0.len()).sum::<usize>();
+            groups.extend(page);
+            match next {
+                Some(next) => cursor = next,
+                None => return Ok((groups, unproven, closing.checkpoint.header.number)),
+            }
+        }
+        let end = cursor.0.0.previous();
+        groups.retain(|(entries, _)| entries[0].update.checkpoint <= end);
+        let mut entries = groups.iter().flat_map(|(entries, _)| entries);
+        entries.try_for_each(|entry| running.add_entry(entry))?;
+        let accounts = [closing.account];
+        let reply = self.read_with_retries(|mirror| {
+            mirror.get_verified_balances(&accounts, Consistency::AsOf(end), eras)
+        });
+        running.check_balance(reply.await?.balances[0].balance.map_or(0, |it| it.0), end)?;
+        Ok((groups, running, end))
     }
 
     /// Reads one page. The sums are checked within the read, so that an omission causes a failover.
@@ -168,7 +215,11 @@ impl MirrorClient {
             }
             let next = Some(page.next).filter(|next| page.has_more && next.0.0 <= last);
             match next {
-                Some(next) => require_match(next > cursor, "the page's next cursor", cursor.0.0)?,
+                // Empty pages could otherwise step through 2^32 indexes of each checkpoint.
+                Some(next) => {
+                    let has_advanced = !groups.is_empty() || next.0.0 > cursor.0.0;
+                    require_match(has_advanced, "the page's next cursor", cursor.0.0)?
+                }
                 None => drop(running.finish(closing, Vec::new())?),
             }
             Ok((groups, running, next))

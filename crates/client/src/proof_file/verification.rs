@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     api::{HistoryRecord, verify_entries},
-    escape_node_text,
+    reply::ReplyLimits,
 };
 
 /// One core verifies the lines of about this many bytes at a time.
@@ -50,9 +50,9 @@ pub fn verify_proof_file(
     mut input: impl BufRead,
     eras: &EraTable,
 ) -> Result<ProofReport, ProofFileError> {
-    let mut line = String::new();
-    input.read_line(&mut line)?;
-    let first = verify_first_line(line.trim_start_matches('\u{feff}'), eras)
+    let mut line = Vec::new();
+    read_line(&mut input, &mut line)?;
+    let first = verify_first_line(line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&line), eras)
         .map_err(|cause| ProofFileError::InvalidLine { line_number: 1, cause })?;
     match first {
         ProvenLine::Balances { checkpoint, balances_root } => {
@@ -80,6 +80,7 @@ fn verify_balances(
             let detail = format!("expected account {} at checkpoint {number}", balances.len());
             return Err(InvalidData::malformed("row", detail));
         }
+        require_match(row.account.0 < account_count, "the number of accounts", number)?;
         balances.push(row.balance.0);
         Ok(())
     })?;
@@ -143,7 +144,7 @@ fn verify_stream(
     Ok(report)
 }
 
-fn verify_first_line(line: &str, eras: &EraTable) -> Result<ProvenLine, InvalidData> {
+fn verify_first_line(line: &[u8], eras: &EraTable) -> Result<ProvenLine, InvalidData> {
     let add_hint = |error| match error {
         InvalidData::Malformed { field, detail } => InvalidData::malformed(
             field,
@@ -159,7 +160,7 @@ fn verify_first_line(line: &str, eras: &EraTable) -> Result<ProvenLine, InvalidD
     verify_line(line, eras)
 }
 
-fn verify_line(line: &str, eras: &EraTable) -> Result<ProvenLine, InvalidData> {
+fn verify_line(line: &[u8], eras: &EraTable) -> Result<ProvenLine, InvalidData> {
     Ok(match decode_line(line)? {
         ProofLine::Balances(state) => {
             let proof = state.proof.decode_value::<BalanceProof>()?;
@@ -179,28 +180,41 @@ fn verify_line(line: &str, eras: &EraTable) -> Result<ProvenLine, InvalidData> {
     })
 }
 
-fn decode_line<T: DeserializeOwned>(line: &str) -> Result<T, InvalidData> {
-    serde_json::from_str(line).map_err(|error| {
-        InvalidData::malformed("line of a proof file", escape_node_text(&error.to_string()))
+/// Appends the rest of the current line to `buffer`.
+fn read_line(input: &mut impl BufRead, buffer: &mut Vec<u8>) -> io::Result<()> {
+    let max_bytes = ReplyLimits::FILE_LINE.max_bytes;
+    if input.take(max_bytes as u64).read_until(b'\n', buffer)? == max_bytes {
+        return Err(io::Error::other(format!("a line is longer than {max_bytes} bytes")));
+    }
+    Ok(())
+}
+
+fn decode_line<T: DeserializeOwned>(line: &[u8]) -> Result<T, InvalidData> {
+    ReplyLimits::FILE_LINE.decode_json(line).map_err(|error| match error {
+        InvalidData::Malformed { detail, .. } => {
+            InvalidData::malformed("line of a proof file", detail)
+        }
+        error => error,
     })
 }
 
 /// Passes each line after the first to `prepare`, on all cores, and the results to `consume`, in order.
 fn process_lines<T: Send>(
     mut input: impl BufRead,
-    prepare: impl Fn(&str) -> Result<T, InvalidData> + Sync,
+    prepare: impl Fn(&[u8]) -> Result<T, InvalidData> + Sync,
     mut consume: impl FnMut(T) -> Result<(), InvalidData>,
 ) -> Result<(), ProofFileError> {
     let mut read_block = || {
         let mut block = Vec::with_capacity(BLOCK_BYTES as usize + 1024);
         input.by_ref().take(BLOCK_BYTES).read_to_end(&mut block)?;
-        input.read_until(b'\n', &mut block)?;
+        read_line(&mut input, &mut block)?;
         Ok(Some(block).filter(|block| !block.is_empty()))
     };
     let prepare_block = |block: io::Result<Vec<u8>>| {
-        let text = String::from_utf8(block?).map_err(io::Error::other)?;
-        let prepare_line = |line: &str| (!line.trim().is_empty()).then(|| prepare(line));
-        io::Result::Ok(Vec::from_iter(text.lines().map(prepare_line)))
+        let prepare_line = |line: &[u8]| (!line.trim_ascii().is_empty()).then(|| prepare(line));
+        io::Result::Ok(Vec::from_iter(
+            block?.split_inclusive(|&byte| byte == b'\n').map(prepare_line),
+        ))
     };
     thread::scope(|scope| {
         let blocks = std::iter::from_fn(|| read_block().transpose());

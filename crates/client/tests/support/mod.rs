@@ -23,10 +23,20 @@ pub fn create_transfer(ledger: &TestLedger, nonce: u64, amount: u64) -> Update {
 }
 
 pub fn prove_updates(ledger: &TestLedger, updates: &[Update]) -> InclusionProof {
+    prove_updates_at(ledger, CheckpointNumber(7), updates, (0..updates.len() as u32).collect())
+}
+
+/// Certifies `updates` as checkpoint `number`, and reveals those at `indexes`.
+pub fn prove_updates_at(
+    ledger: &TestLedger,
+    number: CheckpointNumber,
+    updates: &[Update],
+    indexes: Vec<u32>,
+) -> InclusionProof {
     let chunks = pack_chunks(updates);
     let (descriptors, outcomes) = (describe_chunks(&chunks), vec![Outcome::Applied; updates.len()]);
     let header = CheckpointHeader {
-        number: CheckpointNumber(7),
+        number,
         update_count: updates.len() as u32,
         chunk_list_root: compute_chunk_list_root(&descriptors),
         outcomes_root: compute_outcomes_root(&outcomes),
@@ -34,7 +44,7 @@ pub fn prove_updates(ledger: &TestLedger, updates: &[Update]) -> InclusionProof 
     };
     let position = ChunkPosition { checkpoint: header.number, index: 0 };
     let chunk = VerifiedChunk::new(position, &descriptors[0], chunks[0].clone()).unwrap();
-    let slice = ChunkSlice::build(&chunk, (0..updates.len() as u32).collect());
+    let slice = ChunkSlice::build(&chunk, indexes);
     let checkpoint = CheckpointProof { ancestors: Vec::new(), certificate: ledger.certify(header) };
     InclusionProof::build(checkpoint, &descriptors, &outcomes, vec![slice])
 }
@@ -97,7 +107,17 @@ pub fn create_balances_reply(
     timestamp_ms: u64,
     consistency: Consistency,
 ) -> BalancesReply {
-    let (balances_root, keys_digest) = (compute_balances_root(&[5]), Digest([0; 32]));
+    create_balances_reply_with(ledger, number, timestamp_ms, consistency, 5)
+}
+
+pub fn create_balances_reply_with(
+    ledger: &TestLedger,
+    number: CheckpointNumber,
+    timestamp_ms: u64,
+    consistency: Consistency,
+    balance: u64,
+) -> BalancesReply {
+    let (balances_root, keys_digest) = (compute_balances_root(&[balance]), Digest([0; 32]));
     let header = CheckpointHeader {
         number,
         timestamp_ms,
@@ -108,11 +128,11 @@ pub fn create_balances_reply(
         checkpoint: CheckpointProof { ancestors: Vec::new(), certificate: ledger.certify(header) },
         balances_root,
         keys_digest,
-        balances: SliceProof::build(Domain::BALANCES, &5_u64.to_le_bytes(), &[]),
+        balances: SliceProof::build(Domain::BALANCES, &balance.to_le_bytes(), &[]),
     };
     BalancesReply {
         context: ReadContext::new(&header, consistency.label()),
-        balances: vec![AccountBalance { account: AccountId(0), balance: Some(Amount(5)) }],
+        balances: vec![AccountBalance { account: AccountId(0), balance: Some(Amount(balance)) }],
         proof: Some(Base64::from_value(&proof)),
         freshness: prove_freshness(ledger, consistency.into(), number),
     }

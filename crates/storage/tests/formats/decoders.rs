@@ -204,7 +204,7 @@ pub fn check_proof(input: &[u8]) -> Option<()> {
         return Some(());
     }
     let (header, updates) = decode::<InclusionProof>(input).ok()?.verify(eras).ok()?;
-    for ProvenUpdate { update, outcome } in updates {
+    for ProvenUpdate { update, outcome, .. } in updates {
         let saved = store.find_updates(&[update.id()]).unwrap().updates.remove(0).unwrap();
         assert_eq!(
             (header.number, update, outcome),

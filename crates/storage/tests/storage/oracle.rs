@@ -183,7 +183,14 @@ impl Oracle<'_> {
         let sample = history.updates.iter().filter(|saved| saved.checkpoint == number).step_by(5);
         let (indexes, expected): (Vec<_>, _) = sample
             .map(|saved| {
-                (saved.index, ProvenUpdate { update: saved.update.clone(), outcome: saved.outcome })
+                (
+                    saved.index,
+                    ProvenUpdate {
+                        index: saved.index,
+                        update: saved.update.clone(),
+                        outcome: saved.outcome,
+                    },
+                )
             })
             .unzip();
         let proven =

@@ -34,6 +34,8 @@ pub struct ChunkSlice {
 /// An update that an [`InclusionProof`] shows to be saved.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ProvenUpdate {
+    /// Its index in the checkpoint.
+    pub index: u32,
     pub update: Update,
     pub outcome: Outcome,
 }
@@ -109,7 +111,7 @@ impl InclusionProof {
         let add_outcome = |(index, update): (usize, Update)| {
             let is_admissible = !is_closed || update.id().expires_at_ms <= max_expiry_ms;
             require_match(is_admissible, "an update's expiry", header.number)?;
-            outcomes.get_element(index).map(|outcome| ProvenUpdate { update, outcome })
+            Ok(ProvenUpdate { index: index as u32, update, outcome: outcomes.get_element(index)? })
         };
         let updates = reveal_updates(&header, &self.chunk_list, &self.chunks)?;
         Ok((header, updates.into_iter().map(add_outcome).collect::<Result<_, _>>()?))

@@ -46,7 +46,11 @@ fn inclusion_proof_reveals_updates_and_outcomes_without_whole_chunks() {
     );
     let expected =
         [0, checkpoint.manifest.chunks[2].first_update_index as usize + 255].map(|index| {
-            ProvenUpdate { update: updates[index].clone(), outcome: checkpoint.outcomes[index] }
+            ProvenUpdate {
+                index: index as u32,
+                update: updates[index].clone(),
+                outcome: checkpoint.outcomes[index],
+            }
         });
     assert_eq!(proof.verify(&ledger.eras), Ok((checkpoint.manifest.header, expected.to_vec())));
     assert!(encoded_len(&proof) < 16 * 1024);

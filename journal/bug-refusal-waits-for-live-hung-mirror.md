@@ -1,0 +1,11 @@
+# A 404 waited 15 s for a mirror that answered only `/livez`
+
+**Symptom.** After one mirror's 404, a read waits for the others, since the 404 may be a lie. One that answered `/livez`, as a proxy
+can, but no read cost the whole timeout, and turned the 404 into a transient error.
+
+**Fix.** Such a mirror must also answer the read of a latest balance, with any status, within 2 s. The 600 ms of `/livez` would
+drop an honest mirror without a watermark, which refuses only after 1 s.
+
+**Remaining.** A mirror that hangs on the one request alone cannot be told from a slow one, and still costs 15 s.
+
+**Test.** `refusal_waits_for_a_slow_mirror_but_not_for_a_hung_one`.
