@@ -1,0 +1,94 @@
+# Freshness proofs and relays
+
+**Problem.** A mirror could replay an old balance with its true proof, and `--verify` exited 0. And each probe of each mirror cost every
+authority two messages: 1.4 to 1.6 cores from 200 to 2,000 constantly read mirrors on a quiet machine, and about 3 on busy ones.
+The aims: a proof of freshness from anybody's mirror; at most 0.25 cores and 20 Mbit/s for those 1,800 mirrors; and no loss for plain reads.
+
+## Who relays
+
+The plan had mirrors as relays, and each authority signing one tree of all roots per tick. These were weighed on paper.
+
+| Option | Why not |
+|---|---|
+| Each authority signs its own tree | Each of 27 statements needs its own path: about 7 KB for each probe instead of 2. A signature costs less than a message, so one per root is cheap. |
+| Mirrors relay | An authority can afford about 20 top relays. Each then serves 100 mirrors, or there are two levels. A fifth of them may be faulty, half may be dead, and some are behind NAT. The busiest mirrors' CPU time rises. |
+| Authorities relay to one combiner per zone | Fewer messages between authorities, but two levels of choice and of failover. |
+| **Every authority relays for a fortieth of the mirrors** | Chosen. The connections exist already, and no mirror depends on another, so a herd or faulty mirrors cannot take a relay away. |
+
+## Relays against batched direct probes
+
+`bench probes` on a quiet 32-core machine: 40 real authorities without load, one of them measured on four cores of its own. The mirrors are
+**stand-ins** with the real transport and messages, which probe 20 times a second. Three runs each; bytes are TCP payload sent.
+
+| | cores at 200 | cores at 2,000 | rise | Mbit/s at 200, 2,000 | answer at 2,000: median, p99 |
+|---|---|---|---|---|---|
+| no mirrors | 0.11 | | | 5.4 | |
+| direct | 0.36, 0.32, 0.32 | 1.91, 1.82, 1.72 | 1.56, 1.50, 1.41 | 6.9, 20.0 | 0.6, 4 ms |
+| direct, answered every 25 ms ([patch](variants/batched-probes.patch)) | 0.31, 0.29, 0.27 | 1.65, 1.82, 1.68 | 1.35, 1.53, 1.40 | 6.9, 20.0 | 18, 33 ms |
+| **relays** | 0.35, 0.35, 0.34 | 0.59, 0.58, 0.58 | **0.24, 0.23, 0.24** | 18.0, 34.5 | 58, 81 ms |
+
+Batching saves only some wake-ups. Each probe still needs a read, a write and two TLS records, and the variant still reads each socket when it is ready.
+Relays have a fixed cost of 39 batches every 20 ms, and break even at about 4,000 probes a second. A direct answer here is that of one authority, and a relayed one that of a quorum.
+
+**So relays are used by demand.** Direct probes must exist anyway, for idle mirrors and late relays, and below the break-even point they are both faster and cheaper.
+The default limit is 3,000 a second, since relays also save the mirrors CPU time. The first version counted mirrors instead. That was wrong for 600 mirrors
+with four probes a second each, which would have paid the delay for nothing.
+
+**What the first measurement left out.** The ledger was idle, so no stand-in audited. Real audits add 1,800 / 40 chunks every 8 s, about 10 Mbit/s by calculation. Worse, each
+leaves a bulk connection with heartbeats open, in time from every mirror to every authority. A mirror that uses relays now audits only a fixed eighth of the authorities, and
+that share of the stand-ins keeps such a connection. Closing idle connections would be the cleaner cure, but an authority relies on those that a mirror behind NAT has opened.
+
+## Memory images
+
+An authority's defence was per connection, and a faulty relay keeps its old one.
+
+| Option | Why not |
+|---|---|
+| A challenge to f old connections after the roots arrive | A second round trip, which crosses zones when a zone has 13 authorities. |
+| Statements list the peers that their signer is connected to | A peer that was cut off believes so for 4 s. |
+| A counter that the mirror compares with its last direct reply | An image's counter catches up, and a client has no direct reply. |
+| **Every authority echoes each root, and signs it after f echoes over old connections** | Chosen. The root is the challenge, so the echo travels beside the request. |
+
+The plan missed a second image. A *mirror's* image has its original's generator, so it repeats the original's nonces. With unsigned replies only f faulty authorities could
+exploit that. With signed ones, one faulty relay replays a whole quorum. So relayed probes take their nonce from the kernel and the clocks, and so does the client library, for the sake of `fork`.
+
+## Departures from the plan
+
+- **A relay does not forward every statement.** It forwards the lowest quorum, and again whenever a statement lowers its height. No other statement can change whether or when
+  a probe is satisfied, and all 40 would cost half as many bytes again. A quorum whose height at most f signers have waits 50 ms for lower ones; else f liars could each cause a reply to every mirror.
+- **Lateness includes the height.** A faulty relay can add its own false height to a valid quorum. A reply counts as timely only if f + 1 signers, or a certificate, have reached its height.
+- **Late relays have a budget.** At first each late probe went to 3, 12 and then all other relays. Under overload that is 40 times the requests, each with a reply of 2 KB.
+- **A mirror that is over 320 checkpoints behind probes every 2 s.** A simulated herd (10 + 40 nodes, 180 s of outage, three seeds) had medians of 18.6, 18.2 and 18.1 s, against 18.5, 18.1 and 18.1 s without the rule.
+
+## Latency and rate
+
+Scaled down, on the same machine: 12 mirrors with 25 reads a second each, 4,000 updates/s, every answer checked. Median and p99 in ms, and a mirror's cores.
+
+| | 40 authorities, one zone | 16 authorities, three zones 50 ms apart | 40 authorities, three zones |
+|---|---|---|---|
+| plain, direct | 8, 76; 0.127 | 58, 106; 0.086 | |
+| plain, relays forced | 65, 126; 0.090 | 80, 130; 0.075 | |
+| with a nonce, direct probes beside | 69, 133; 74, 143; 68, 126; 0.16 | 80, 130; 81, 132; 0.11 | 152, 226; 0.16 |
+
+`bench proved-reads`, 40 authorities, a mirror on four cores, every answer verified by the client library:
+
+| readers | reads/s | p99, ms | mirror's cores | refused |
+|---|---|---|---|---|
+| 1,200 | 21,400; 22,000 | 93; 90 | 2.2 | 0 |
+| 1,600 | 26,300 | 97 | 2.9 | 0 |
+| 2,000 | 33,100; 32,800 | 97; 98 | 3.1; 3.2 | 231; 117 |
+| 3,000 | 35,100 | 138 | 3.7 | 662 |
+
+One probe releases all its reads at once, and one client may queue 1,024. That is the likely cause of the refusals; the benchmark does not record their code.
+
+## Tests that misled
+
+- A simulated power loss of both relays took 1.1 s, against 0.4 s with direct probes. Over 32 seeds the two had the same range, 0.3 to 1.2 s: the dead were feed roots too.
+- A liar that drew a new lie for each reply let the planted bug `trusted-relay` pass 1,000 seeds, because its first crude lie cost it its mirrors. One that keeps each lie for 4 s is caught in 2 of 1,000.
+  `height-before-root` is caught in 67 of 100.
+
+## What remains
+
+- With relays, a plain read is slower than with direct probes, by two to three batch intervals.
+- A faulty node can inflate the demand, and so impose relays, their fixed cost and the rarer audits on a small deployment.
+- History pages and streams take no nonce.
