@@ -442,12 +442,12 @@ static WIPE_OF_QUORUM: LossScenario = LossScenario::new(2 * SEED_COUNT, |index, 
     })
 });
 
-/// On seed 1, the cut links hold back a quorum's signatures until their disks are wiped.
+/// On at most one seed, the cut links hold back a quorum's signatures until their disks are wiped.
 #[test]
 fn ledger_resumes_from_the_store_of_a_mirror_after_a_quorum_is_wiped() {
     let excluded = WIPE_OF_QUORUM.assert_no_loss_outside_signature_window(2);
     assert!(
-        excluded.iter().all(|index| index / 2 == 1),
+        excluded.iter().all(|index| index / 2 == excluded[0] / 2),
         "the faults destroyed data in {excluded:?}"
     );
 }

@@ -109,7 +109,7 @@ static THIN_UPLINKS: LazyLock<Vec<ReplicaReport>> = LazyLock::new(|| {
 });
 
 #[test]
-fn mirrors_with_thin_uplinks_delay_nobody() {
+fn thin_uplinks_delay_nobody_once_the_feed_has_adapted() {
     let mut reports = THIN_UPLINKS.clone();
     for report in &mut reports {
         report.reads.retain(|&(time, _)| time >= Duration::from_secs(DURATION_S));
