@@ -168,6 +168,7 @@ impl Recorder {
             bottleneck: status.sync.bottleneck,
             largest_sketches_failed: counters.largest_sketches_failed,
             unordered_bytes: status.authority.as_ref().map_or(0, |status| status.unordered_bytes),
+            signed_through: status.authority.as_ref().map(|status| status.signed_through),
             held_checkpoint_count: (stored_through.0).saturating_sub(
                 status.sync.oldest_checkpoint.map_or(0, |oldest| oldest.previous().0),
             ),

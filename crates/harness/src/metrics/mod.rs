@@ -272,6 +272,9 @@ impl<'a> Metrics<'a> {
             Metric::ActiveAuthorityCount => {
                 Some(record.active_authorities.intersection(&scope.authorities).count() as f64)
             }
+            Metric::TimeToSignMaxS => find_max(
+                scope.authorities.iter().map(|&node| self.compute_time_to_sign(node, scope)),
+            ),
             Metric::HostRestartCount => {
                 let times = record.host_restart_times_s.iter();
                 Some(times.filter(|&&time_s| scope.contains_time(time_s)).count() as f64)
@@ -355,6 +358,17 @@ impl<'a> Metrics<'a> {
     }
 
     /// For each of `nodes`, its status samples within the window, in time order.
+    /// The seconds until `authority` reports that it has signed a checkpoint of the last second.
+    fn compute_time_to_sign(&self, authority: NodeId, scope: &Scope) -> f64 {
+        let status = self.list_statuses(authority, &scope.get_period()).iter().find(|status| {
+            status.signed_through.is_some_and(|number| {
+                let certified_s = self.checker.frontier.find_first_time(number);
+                certified_s.is_none_or(|certified_s| certified_s + 1.0 >= status.sent_s)
+            })
+        });
+        status.map_or(f64::INFINITY, |status| status.replied_s - scope.from_s)
+    }
+
     fn group_statuses(
         &self,
         scope: &Scope,

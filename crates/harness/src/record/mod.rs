@@ -131,6 +131,8 @@ pub struct StatusSample {
     pub largest_sketches_failed: u64,
     /// Zero on a mirror.
     pub unordered_bytes: u64,
+    /// `None` on a mirror.
+    pub signed_through: Option<CheckpointNumber>,
     /// The checkpoints on the node's disk.
     pub held_checkpoint_count: u64,
     pub archive_lag_ms: Option<u64>,

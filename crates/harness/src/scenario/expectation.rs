@@ -33,6 +33,7 @@ pub enum Metric {
     AuthorityRssMaxMib,
     HostRestartCount,
     ActiveAuthorityCount,
+    TimeToSignMaxS,
     SavedUpdatesPerS,
     ProgressGapMaxMs,
     LargestSketchFailureCount,

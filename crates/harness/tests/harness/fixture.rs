@@ -83,6 +83,7 @@ impl Fixture {
             bottleneck: None,
             largest_sketches_failed: 0,
             unordered_bytes: 0,
+            signed_through: None,
             held_checkpoint_count: 0,
             archive_lag_ms: None,
         });

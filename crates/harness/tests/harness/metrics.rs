@@ -308,3 +308,17 @@ fn time_behind_runs_from_the_first_unanswered_query_to_the_next_right_answer() {
     assert_eq!(compute_metric(&mut fixture, "behind_max_ms", ""), Some(14_250.0));
     assert_eq!(compute_metric(&mut fixture, "behind_max_ms", "mirrors = '1'"), Some(250.0));
 }
+
+#[test]
+fn time_to_sign_ends_at_the_first_signature_of_a_recent_checkpoint() {
+    let mut fixture = create_outage("");
+    for (time_s, signed_through) in [(15.5, 4), (17.5, 12), (20.5, 20), (22.5, 22)] {
+        let status = fixture.add_status(time_s, None);
+        status.node = quorumsync_types::AuthorityIndex(0).into();
+        status.signed_through = Some(quorumsync_types::CheckpointNumber(signed_through));
+    }
+    for (authority, expected_s) in [(0, 5.5), (1, f64::INFINITY)] {
+        let scope = format!("authorities = '{authority}'\nfrom_s = 15");
+        assert_eq!(compute_metric(&mut fixture, "time_to_sign_max_s", &scope), Some(expected_s));
+    }
+}
