@@ -11,6 +11,9 @@ use crate::{
     scheduler::Scheduler,
 };
 
+/// The CPU time for sending a byte, relative to receiving and storing one. See journal/herd-rate.md.
+const SENDING_COST_PERCENT: usize = 35;
+
 pub(crate) struct Topology {
     pub plan: Plan,
     pub conditions: NetworkConditions,
@@ -31,6 +34,8 @@ pub(crate) struct Interface {
     pub twin_side: bool,
     pub uplink: Bandwidth,
     pub downlink: Bandwidth,
+    /// Both directions share it.
+    processor: Option<Bandwidth>,
 }
 
 impl Topology {
@@ -48,6 +53,7 @@ impl Topology {
                 twin_side: false,
                 uplink: Bandwidth::new(host.link_bytes_per_second),
                 downlink: Bandwidth::new(host.link_bytes_per_second),
+                processor: host.processed_bytes_per_second.map(Bandwidth::new),
             });
         }
         let zone_links = vec![vec![zone_link; zone_count]; zone_count];
@@ -127,6 +133,13 @@ impl Topology {
         let received = self.interfaces[receiver].downlink.reserve_transfer(now, byte_count);
         let [source, destination] = [sender, receiver].map(|host| self.plan.hosts[host].zone);
         let mut end = sent.max(received);
+        for (host, cost) in
+            [(sender, byte_count * SENDING_COST_PERCENT / 100), (receiver, byte_count)]
+        {
+            if let Some(processor) = &mut self.interfaces[host].processor {
+                end = end.max(processor.reserve_transfer(now, cost));
+            }
+        }
         if source != destination {
             end = end.max(self.zone_links[source][destination].reserve_transfer(now, byte_count));
         }

@@ -62,6 +62,8 @@ pub struct HostPlan {
     pub storage: StorageSettings,
     /// In each direction.
     pub link_bytes_per_second: u64,
+    /// What a host that is short of CPU time can receive while it sends nothing. Sending uses it up too.
+    pub processed_bytes_per_second: Option<u64>,
     pub disk_bytes_per_second: u64,
     /// What a job that reads, and a durable write, take apart from their transfer time.
     pub read_latency: RangeInclusive<Duration>,
@@ -81,6 +83,7 @@ impl HostPlan {
             zone,
             storage: StorageSettings::default(),
             link_bytes_per_second,
+            processed_bytes_per_second: None,
             disk_bytes_per_second: 500_000_000,
             read_latency: Duration::ZERO..=Duration::ZERO,
             write_latency: Duration::ZERO..=Duration::from_millis(10),

@@ -104,12 +104,17 @@ pub enum HerdCase {
     HostileSurvivors,
     /// A fifth of each zone's mirrors stay up, pose as lagging, upload just enough and take feed slots.
     Adaptive,
+    /// The zone returns with its authorities, almost half of f. The rest of f drip, and a fifth of the
+    /// mirrors drip, flood or pose as lagging.
+    ZoneOutage,
     /// The zone's mirrors are new, and start from a snapshot. Each holds 8 bytes per account meanwhile.
     Snapshot,
     /// A third of the mirrors have half the link rate, and a third twice the rate.
     MixedLinks,
     /// A tenth of the mirrors have a fifteenth of the cores, too little for their links.
     SlowCpus,
+    /// A fifth of the zone's mirrors lack the CPU time to fill their links in both directions.
+    BusyHosts,
     /// A third of the mirrors of every zone lose power midway.
     SourcesDie,
     /// One mirror returns.
@@ -130,6 +135,7 @@ impl HerdCase {
         match self {
             Self::Flood | Self::HostileSurvivors | Self::Adaptive => 1.45,
             Self::Zone | Self::All | Self::Waves | Self::Staggered | Self::Snapshot => 1.15,
+            Self::ZoneOutage => 1.3,
             _ => 1.25,
         }
     }
@@ -182,8 +188,11 @@ impl HerdCase {
             (Self::Adaptive, NodeId::Mirror(_)) => {
                 vec![TakeFeedSlots, PoseAsLagging, UploadMinimum]
             }
+            (Self::ZoneOutage, NodeId::Mirror(id)) => {
+                vec![[Drip, FloodRequests, PoseAsLagging][id.0 as usize % 3]]
+            }
             (Self::SilentSources, _) => vec![Silent],
-            (Self::DrippingSources, _) | (_, NodeId::Mirror(_)) => vec![Drip],
+            (Self::DrippingSources | Self::ZoneOutage, _) | (_, NodeId::Mirror(_)) => vec![Drip],
             _ => vec![Drip, WrongBytes],
         };
         let create_window = |behavior| BehaviorWindow {
@@ -208,13 +217,19 @@ impl HerdCase {
     }
 
     fn create_authority(self, size: &HerdSize, index: u16) -> HerdHost {
-        let is_faulty = index < (size.authorities - 1) / 3;
+        let fault_count = (size.authorities - 1) / 3;
+        let is_returning = self == Self::ZoneOutage && index < fault_count / 2;
+        let is_faulty = index < fault_count && !is_returning;
         // The commitment streams, which are not simulated, take one live rate in each direction.
         let link_rate = size.get_link_bytes_per_second() - size.get_live_bytes_per_second();
-        let zone = usize::from(index) % (HERD_ZONE + 1);
+        let zone = match self {
+            _ if is_returning => HERD_ZONE,
+            Self::ZoneOutage => usize::from(index) % HERD_ZONE,
+            _ => usize::from(index) % (HERD_ZONE + 1),
+        };
         HerdHost {
             plan: create_host(size, AuthorityIndex(index).into(), is_faulty, zone, link_rate),
-            returns_at: None,
+            returns_at: is_returning.then_some(Duration::ZERO),
             loses_power_at: (is_faulty && self == Self::HonestSources).then_some(Duration::ZERO),
         }
     }
@@ -223,9 +238,10 @@ impl HerdCase {
         let herd_size = size.mirrors / 2;
         let zone =
             if index < herd_size { HERD_ZONE } else { usize::from(index < herd_size * 3 / 2) };
-        let has_attackers =
-            matches!(self, Self::WrongData | Self::Drip | Self::Flood | Self::Adaptive)
-                || (self == Self::HostileSurvivors && zone != HERD_ZONE);
+        let has_attackers = matches!(
+            self,
+            Self::WrongData | Self::Drip | Self::Flood | Self::Adaptive | Self::ZoneOutage
+        ) || (self == Self::HostileSurvivors && zone != HERD_ZONE);
         let is_faulty = has_attackers && index % 5 == 4;
         let link_rate = match self {
             Self::MixedLinks => (size.get_link_bytes_per_second() / 2) << (index % 3),
@@ -243,6 +259,11 @@ impl HerdCase {
         let mut plan = create_host(size, MirrorId(index).into(), is_faulty, zone, link_rate);
         if self == Self::SlowCpus && zone == HERD_ZONE && index % 10 == 9 {
             plan.cpu_cores = Some(size.cores / 15.0);
+        }
+        if self == Self::BusyHosts && zone == HERD_ZONE && index % 5 == 2 {
+            // Both directions together need 135% of the link's rate.
+            let percent = 100 + 5 * u64::from(index / 5 % 6);
+            plan.processed_bytes_per_second = Some(link_rate * percent / 100);
         }
         plan.storage.start_from_snapshot = self == Self::Snapshot && returns_at.is_some();
         HerdHost {

@@ -23,6 +23,7 @@ pub struct HerdFigures {
     /// Start-up included, until the first answered read after which none fails.
     pub time_to_current_min_s: Option<f64>,
     pub time_to_current_median_s: Option<f64>,
+    pub time_to_current_p90_s: Option<f64>,
     pub time_to_current_max_s: Option<f64>,
     pub floor_median_s: Option<f64>,
     /// The time to current over the floor, each mirror against its own.
@@ -64,8 +65,8 @@ impl fmt::Debug for TimesAndFloors {
 
 impl HerdFigures {
     pub const TABLE_HEADER: &str = "\
-case             seed      time to current s  floor     x floor  relap- penal-           byte share %  budget  survivors current %   lag p99 ms   authority Mbit/s
-                      fastest median slowest      s   max median    ses   ties   dup. authority zones       %        all     worst   before  after    before  after";
+case             seed            time to current s  floor     x floor  relap- penal-           byte share %  budget  survivors current %   lag p99 ms   authority Mbit/s
+                      fastest median   90% slowest      s   max median    ses   ties   dup. authority zones       %        all     worst   before  after    before  after";
 
     pub fn new(case: String, plan: &HerdPlan, reports: &[ReplicaReport]) -> Self {
         let nodes = (plan.hosts.iter().zip(reports))
@@ -104,6 +105,7 @@ case             seed      time to current s  floor     x floor  relap- penal-  
             seed: plan.seed,
             time_to_current_min_s: times_s.iter().copied().reduce(f64::min),
             time_to_current_max_s: find_max(times_s.iter().copied()),
+            time_to_current_p90_s: compute_quantile(times_s.iter().copied(), 0.9),
             time_to_current_median_s: compute_quantile(times_s, 0.5),
             floor_median_s: compute_quantile(floors_s, 0.5),
             floor_ratio_max: find_max(ratios.clone()),
@@ -163,6 +165,7 @@ impl Display for HerdFigures {
         for (value, width, precision) in [
             (self.time_to_current_min_s, 8, 1),
             (self.time_to_current_median_s, 7, 1),
+            (self.time_to_current_p90_s, 6, 1),
             (self.time_to_current_max_s, 8, 1),
             (self.floor_median_s, 7, 1),
             (self.floor_ratio_max, 6, 2),
