@@ -19,6 +19,7 @@ use crate::{
     archive::ARCHIVE_PEER_ID,
     clock::{read_clock, sleep_until},
     memory_budget::MemoryBudget,
+    runtime::postpone_wake_ups,
     task::{MAX_EVENT_BATCH, create_status_timer, propagate_panic},
 };
 
@@ -121,6 +122,7 @@ impl Driver {
         loop {
             self.advance_machine();
             if let Some(batch_end) = self.machine.get_batch_end() {
+                postpone_wake_ups(batch_end);
                 sleep_until(batch_end).await;
                 for _ in 0..MAX_INPUT_BATCH_COUNT {
                     let Some(result) = self.handle_inputs().now_or_never() else { break };

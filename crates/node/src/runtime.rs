@@ -1,0 +1,35 @@
+//! The runtime of a node, whose workers can postpone their wake-ups.
+//!
+//! During a bulk download a message arrives about every 300 us. Each would wake a worker, which on a
+//! virtual machine costs more than the message does. See journal/herd-rate.md.
+
+use std::{
+    io,
+    sync::atomic::{AtomicU64, Ordering},
+    thread,
+    time::Duration,
+};
+
+use tokio::runtime::{Builder, Runtime};
+
+use crate::clock::read_clock;
+
+/// The monotonic time, in nanoseconds, before which an idle worker polls no socket.
+static BATCH_END_NS: AtomicU64 = AtomicU64::new(0);
+
+/// Creates the runtime for the one node of a process.
+pub fn create_runtime() -> io::Result<Runtime> {
+    Builder::new_multi_thread().enable_all().on_thread_park(sleep_until_batch_end).build()
+}
+
+/// Lets network events accumulate until the monotonic time `batch_end`.
+pub(crate) fn postpone_wake_ups(batch_end: Duration) {
+    BATCH_END_NS.store(batch_end.as_nanos() as u64, Ordering::Relaxed);
+}
+
+fn sleep_until_batch_end() {
+    let batch_end = Duration::from_nanos(BATCH_END_NS.load(Ordering::Relaxed));
+    if let Some(duration) = batch_end.checked_sub(read_clock().monotonic) {
+        thread::sleep(duration);
+    }
+}
