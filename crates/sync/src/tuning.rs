@@ -39,6 +39,8 @@ pub(crate) struct Tuning {
     pub reorder_window_length: usize,
     /// A herd's member requests chunks only this far beyond its first gap while its link is full.
     pub herd_lookahead_bytes: u64,
+    /// A herd's member takes this share of its bytes from other zones, or more if it has to.
+    pub herd_remote_share: f64,
     /// A pipeline holds two round trips and this much more of its delivery rate.
     pub download_queue_time: Duration,
     /// Bounds all bytes in flight, in each direction.
@@ -165,6 +167,7 @@ pub(crate) const TUNING: Tuning = Tuning {
     reorder_window_bytes: 1 << 30,
     reorder_window_length: 4096,
     herd_lookahead_bytes: 384 << 20,
+    herd_remote_share: 0.045,
     download_queue_time: from_ms(400),
     pipeline_bytes: 1 << 20..=96 << 20,
     deep_pipeline_bytes: 8 << 20,

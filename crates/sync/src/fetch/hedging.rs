@@ -3,6 +3,8 @@
 
 use std::time::Duration;
 
+use quorumsync_types::ChunkPosition;
+
 use super::{
     Fetcher, Item, Key,
     requests::{Phase, Request, RequestId},
@@ -153,8 +155,12 @@ impl Fetcher {
     /// Tells whether `key` is an old chunk for which an almost idle link waits. The median latency is then
     /// still that of a full pipeline, and one hedge overloads nothing.
     fn is_last_chunk(&self, state: &State, key: Key) -> bool {
-        self.missing.unrequested().is_empty()
-            && matches!(key, Key::Chunk(position) if !is_recent(position.checkpoint, state.progress.target))
+        let is_old =
+            |position: ChunkPosition| !is_recent(position.checkpoint, state.progress.target);
+        matches!(key, Key::Chunk(position) if is_old(position))
+            // The newest chunks usually await their import, and are little work for a fast link.
+            && (self.missing.unrequested().view_all().find_oldest())
+                .is_none_or(|oldest| !is_old(oldest) && self.requests.is_bulk_download(state))
             && 8 * self.requests.link().get_in_flight_bytes() < self.requests.compute_link_limit()
             && self.requests.list_peers(key).count() == 1
     }

@@ -5,6 +5,7 @@
 //! | `requests` | one table of requests, whose pipelines and timeouts derive from measurements |
 //! | `source` | one estimator for each peer, and the classes of peers |
 //! | `picker` | which chunk to request from whom, within a byte budget for each class |
+//! | `remote_credit` | what a herd takes from other zones to relieve its own uplinks |
 //! | `arrivals` | whether a late reply waits for this replica's own link |
 //! | `link_probe` | requests beyond the limit of a link that seems full |
 //! | `hedging` | when to request an item twice: within a retry budget, or from an authority during a deficit |
@@ -21,6 +22,7 @@ mod log_cache;
 mod lookahead;
 mod missing;
 mod picker;
+mod remote_credit;
 mod repair;
 mod requests;
 #[cfg(test)]
@@ -220,6 +222,11 @@ impl Fetcher {
         self.picker.record_link_depth(estimator, now);
     }
 
+    /// Tells whether a bulk download finds enough chunks to request.
+    pub fn has_bulk_work(&self, state: &State) -> bool {
+        self.is_bulk_download(state) && !self.requests.is_link_underused()
+    }
+
     pub fn is_bulk_download(&self, state: &State) -> bool {
         self.requests.is_bulk_download(state)
     }
@@ -357,7 +364,10 @@ impl Fetcher {
         peer: NodeId,
         position: ChunkPosition,
     ) -> bool {
-        let is_useful = self.missing.contains(position);
+        let missing_bytes = self.missing.get(position).map(|chunk| chunk.item.estimate_bytes());
+        let is_remote = state.peers.get(peer).is_some_and(|peer| !peer.is_in_zone);
+        self.picker.remote_credit.record_delivery(missing_bytes.unwrap_or_default(), is_remote);
+        let is_useful = missing_bytes.is_some();
         self.requests.complete_request(state, (Key::Chunk(position), peer), is_useful);
         self.remove_chunk(events, position)
     }

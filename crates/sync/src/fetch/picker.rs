@@ -14,6 +14,7 @@ use strum::EnumCount;
 use super::{
     FULL_PIPELINE_SHARE, Key, MissingChunks,
     item::{RUN_LENGTH, get_checkpoint, list_run},
+    remote_credit::RemoteCredit,
     requests::RequestTable,
     source::{Class, REQUEST_UNIT_BYTES, Source, is_far},
 };
@@ -55,6 +56,7 @@ impl Importers {
 #[derive(Debug)]
 pub(super) struct Picker {
     pub rng: ChaCha8Rng,
+    pub remote_credit: RemoteCredit,
     importers: [Importers; Class::COUNT],
     /// A herd's member looks for imports no earlier than this, since that scans every peer's holdings.
     next_import_at: Duration,
@@ -84,6 +86,7 @@ impl Picker {
     pub fn new(rng: ChaCha8Rng) -> Self {
         Self {
             rng,
+            remote_credit: RemoteCredit::default(),
             importers: [Importers::ALONE; Class::COUNT],
             next_import_at: Duration::ZERO,
             is_link_limited: false,
@@ -122,6 +125,8 @@ impl Picker {
         }
         self.record_link_depth(requests.link(), now);
         let boost_bytes = self.compute_boost(state, requests);
+        let depth = requests.link().compute_depth(TUNING.download_queue_time);
+        requests.boosted_link_bytes = (depth + boost_bytes).min(*TUNING.pipeline_bytes.end());
         let mut round =
             Round { state, events, requests, missing, sources, boost_bytes, imports: None };
         round.requests.min_link_bytes = round.compute_min_link_bytes();
@@ -130,11 +135,15 @@ impl Picker {
             return Some(self.next_import_at);
         }
         let deadline = self.request_imports(&mut round, Class::Authority, |_| true);
+        let is_bulk = round.requests.is_bulk_download(state);
+        if is_bulk && self.is_in_herd(state) {
+            self.spend_remote_credit(&mut round);
+        }
         self.request_offered_chunks(&mut round);
         let link_use = round.requests.measure_link_use();
-        let min_link_use =
-            if round.requests.is_bulk_download(state) { FULL_PIPELINE_SHARE } else { 0.75 };
-        if state.progress.is_lagging() && link_use < min_link_use {
+        let has_space =
+            round.requests.is_link_underused() || is_bulk && link_use < FULL_PIPELINE_SHARE;
+        if state.progress.is_lagging() && has_space {
             // Busy sources must not leave the link idle while a mirror of the next class could fill it.
             // A deep pipeline still fills the link at two thirds, and so needs no other zone.
             let is_deep = round.requests.is_pipeline_deep();
@@ -159,6 +168,25 @@ impl Picker {
         let depth = requests.link().compute_depth(TUNING.download_queue_time);
         let shortfall = (self.peak_depth.get_sum(state.now()) as u64).saturating_sub(depth);
         if self.is_in_herd(state) { 2 * shortfall } else { 0 }
+    }
+
+    /// Asks the current mirrors of other zones for rare chunks.
+    fn spend_remote_credit(&mut self, round: &mut Round) {
+        let target = round.state.progress.target;
+        while round.requests.get_class_bytes(Class::Remote)
+            < self.remote_credit.get_available_bytes()
+        {
+            let peers = round.sources.iter().filter_map(|&(peer, class)| {
+                let has_capacity = round.requests.get_source(peer.id, Lane::Bulk).has_capacity();
+                (class == Class::Remote && is_recent(peer.stored_through, target) && has_capacity)
+                    .then_some(peer)
+            });
+            let Some(peer) = peers.min_by_key(|peer| round.estimate_latency(peer)) else { return };
+            let position = round.choose_rare_chunk(peer, &mut self.rng);
+            if !position.is_some_and(|position| round.request_run(peer, position)) {
+                return;
+            }
+        }
     }
 
     /// Asks each class through `last_class` for what no cheaper source that `is_counted` offers.
@@ -290,7 +318,7 @@ impl Picker {
         // Until enough chunks have entered the zone, as at the start, its members have little to trade.
         let is_starved = class != Class::Authority
             && requests.is_bulk_download(state)
-            && requests.measure_link_use() < 0.75;
+            && requests.is_link_underused();
         let share_count = if is_starved { 4 * share_count } else { share_count };
         let share_bytes = share_count * requests.compute_link_limit() / importer_count
             + if class == Class::Seed { round.boost_bytes } else { 0 };
@@ -341,9 +369,9 @@ impl Round<'_> {
         let are_sources_slow = progress.has_deficit()
             && link_rate > 16.0 * progress.useful_bytes.get_rate(self.state.now())
             && link_rate * queue_time.as_secs_f64() > source_bytes as f64;
-        (burst_bytes as u64)
-            .max(source_bytes * u64::from(are_sources_slow))
-            .max(self.requests.link().compute_depth(queue_time) + self.boost_bytes)
+        // The sources' own limits often keep a deep pipeline from using its boost, which is no lack of work.
+        let boosted_bytes = self.requests.boosted_link_bytes.min(TUNING.deep_pipeline_bytes);
+        (burst_bytes as u64).max(source_bytes * u64::from(are_sources_slow)).max(boosted_bytes)
     }
 
     fn estimate_latency(&self, peer: &Peer) -> Duration {
@@ -429,7 +457,8 @@ impl Round<'_> {
             return Some((available.find_oldest()?, Duration::ZERO));
         }
         // All chunks of a run have one owner.
-        let shard_length = if self.requests.is_bulk_download(self.state) { RUN_LENGTH } else { 1 };
+        let is_bulk = self.requests.is_bulk_download(self.state);
+        let shard_length = if is_bulk { RUN_LENGTH } else { 1 };
         let scan_length = 4 * importers.count as usize * shard_length as usize;
         let start_count = available.count_positions().saturating_sub(scan_length);
         let start = (rng.random::<f64>().powi(2) * start_count as f64) as usize;
@@ -439,7 +468,8 @@ impl Round<'_> {
         // A mirror usually obtains a new checkpoint from its feed a moment after an authority has it.
         let is_early = peer.id.is_authority() && !self.state.progress.is_lagging();
         let delay = TUNING.timeout_margin * 2 / 3 * u32::from(is_early);
-        let is_link_underused = self.requests.measure_link_use() < 0.75;
+        let (is_link_underused, step_bytes) =
+            (self.requests.is_link_underused(), self.requests.compute_link_limit());
         let candidates = available.list_positions(start).take(scan_length).filter_map(|position| {
             // The prime exceeds any number of importers, so consecutive checkpoints reach every rank.
             let index = get_checkpoint(position).0 * 101 + u64::from(position.index / shard_length);
@@ -452,7 +482,11 @@ impl Round<'_> {
                 return None;
             }
             let due_at = self.missing.get(position)?.added_at + delay + step * step_count;
-            Some((due_at.max(self.state.now()), step_count, position))
+            // Ranks differ between peer sets, so a chunk may have no owner. A bulk download has later
+            // chunks to import all the time, and must not leave that one until last.
+            let distance_bytes = self.state.progress.estimate_bytes(distance) * u64::from(is_bulk);
+            let order = distance_bytes.saturating_add(u64::from(step_count) * step_bytes);
+            Some((due_at.max(self.state.now()), order, position))
         });
         candidates.min().map(|(due_at, _, position)| (position, due_at))
     }

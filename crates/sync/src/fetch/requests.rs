@@ -84,6 +84,8 @@ pub(super) struct RequestTable {
     arriving_overdue_bytes: u64,
     /// The least limit of the link.
     pub min_link_bytes: u64,
+    /// What a herd's member may have in flight, even if that exceeds the link's limit.
+    pub boosted_link_bytes: u64,
     class_bytes: [u64; Class::COUNT],
     /// For windows and for chunks; of mirrors and of authorities.
     latencies: [[Latencies; 2]; 2],
@@ -163,7 +165,7 @@ impl RequestTable {
         &self.link
     }
 
-    /// Returns the limit on the bytes of all pending requests.
+    /// Returns the bytes of pending requests that keep the link busy.
     pub fn compute_link_limit(&self) -> u64 {
         let bounds = &TUNING.pipeline_bytes;
         self.link
@@ -187,13 +189,17 @@ impl RequestTable {
         self.link.get_in_flight_bytes() as f64 / self.compute_link_limit() as f64
     }
 
+    pub fn is_link_underused(&self) -> bool {
+        self.measure_link_use() < 0.75
+    }
+
     /// Returns a rate that the link has reached within `long_period`, in bytes per second.
     pub fn get_fastest_reply_rate(&self, now: Duration) -> f64 {
         if now < self.fastest_reply.1 { self.fastest_reply.0 } else { 0.0 }
     }
 
     pub fn has_link_capacity(&self) -> bool {
-        self.link.get_in_flight_bytes() < self.compute_link_limit()
+        self.link.get_in_flight_bytes() < self.compute_link_limit().max(self.boosted_link_bytes)
     }
 
     /// Decides whether the link is full, and of which replies.

@@ -81,7 +81,13 @@ impl Fetcher {
                 (allows_authority || !peer.id.is_authority()) && Some(peer.id) != feed_parent
             })
         };
-        let peer = choose_source(allows_authority)
+        // In a herd, a window would wait for its importer, and then get a small share of a full uplink.
+        let is_bulk = self.requests.is_bulk_download(state) && !is_recent(first, progress.target);
+        let is_idle_source = |peer: &Peer| {
+            is_bulk && !peer.id.is_authority() && is_recent(peer.stored_through, progress.target)
+        };
+        let peer = (self.choose_source(state, Key::Window(first), |peer, _| is_idle_source(peer)))
+            .or_else(|| choose_source(allows_authority))
             .filter(|peer| !self.is_set_up_too_long(peer))
             .or_else(|| choose_source(true))
             .or_else(|| self.choose_source(state, Key::Window(first), |_, _| true))?;
@@ -92,7 +98,8 @@ impl Fetcher {
             self.requests.get_source(peer.id, Lane::Live).estimate_set_up_time(peer, 0);
         let is_new = is_recent(first, peer.manifests_through);
         let delay = delay.max(set_up_time.min(TUNING.timeout_margin) * is_new.into());
-        let due_at = advertised_at + delay + compute_import_delay(state, peer, first, draw);
+        let import_delay = compute_import_delay(state, peer, first, draw);
+        let due_at = advertised_at + delay + import_delay * u32::from(!is_idle_source(peer));
         if now < due_at {
             return Some(due_at);
         }

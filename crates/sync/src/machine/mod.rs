@@ -384,7 +384,7 @@ impl SyncMachine {
             state,
             events,
             self.feed.create_offer(state).filter(|_| !is_halted),
-            self.fetcher.is_bulk_download(state),
+            self.fetcher.has_bulk_work(state),
         );
         self.timers.set_deadline(Timer::Advertisement, deadline);
         self.uploads

@@ -109,14 +109,14 @@ impl Advertiser {
         self.new_chunks.retain(|&position| !is_snapshot_part(position));
     }
 
-    /// Pushes any change, or returns when it may. During a bulk download, pushes would otherwise outnumber
-    /// all other messages.
+    /// Pushes any change, or returns when it may. While a bulk download has enough work, so have the
+    /// other members of its herd, and pushes would outnumber all other messages.
     pub fn advance(
         &mut self,
         state: &State,
         events: &mut Events,
         feed_offer: Option<FeedOffer>,
-        is_bulk_download: bool,
+        has_bulk_work: bool,
     ) -> Option<Duration> {
         let manifests_through =
             state.progress.is_lagging().then(|| self.get_manifest_range(state).1);
@@ -130,11 +130,10 @@ impl Advertiser {
         } else if state.now() < self.next_push_at {
             return Some(self.next_push_at);
         }
-        let interval = TUNING.push_interval_per_follower
-            * self.followers.len() as u32
-            * if is_bulk_download { 2 } else { 1 };
+        let interval = TUNING.push_interval_per_follower * self.followers.len() as u32;
         // A lagging replica's holdings change all the time, and each push costs every follower CPU time.
         let interval = interval.clamp(TUNING.timeout_margin / 10, TUNING.timeout_margin)
+            * if has_bulk_work { 4 } else { 1 }
             + state.estimate_jitter() * u32::from(state.progress.is_lagging());
         (self.pushed, self.next_push_at) = (current, state.now() + interval);
         let new_chunks = Vec::from_iter(mem::take(&mut self.new_chunks));
