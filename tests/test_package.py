@@ -259,3 +259,18 @@ def test_forked_process_needs_and_can_use_a_new_client(session: Session) -> None
     process.start()
     process.join(TIMEOUT_S)
     assert process.exitcode == 0
+
+
+def test_forked_process_repeats_no_update_id(session: Session) -> None:
+    signer, expires_at = session.create_signer(0), datetime(2100, 1, 1, tzinfo=UTC)
+
+    def create_id() -> str:
+        return signer.sign_transfer(1, 1, expires_at=expires_at).id
+
+    create_id()  # Seeds any generator in memory before the fork.
+    receiver, sender = multiprocessing.Pipe(duplex=False)
+    process = multiprocessing.get_context("fork").Process(target=lambda: sender.send(create_id()))
+    process.start()
+    assert receiver.poll(TIMEOUT_S)
+    assert receiver.recv() != create_id()
+    process.join(TIMEOUT_S)

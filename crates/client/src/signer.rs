@@ -5,6 +5,7 @@ use std::time::Duration;
 use quorumsync_types::{
     AccountId, Genesis, InvalidData, LedgerId, Operation, SecretKey, Update, UpdateId, read_unix_ms,
 };
+use rand::{RngExt, rand_core::UnwrapErr, rngs::SysRng};
 
 use crate::api::Timestamp;
 
@@ -52,7 +53,8 @@ impl Signer {
             }
             Expiry::At(time) => time.0,
         };
-        let id = UpdateId { expires_at_ms, payer: self.payer, nonce: rand::random() };
+        // A generator in memory repeats its values after a `fork`, so two payments would share an ID.
+        let id = UpdateId { expires_at_ms, payer: self.payer, nonce: UnwrapErr(SysRng).random() };
         Update::sign(id, operation, memo, &self.key, self.ledger_id)
     }
 }

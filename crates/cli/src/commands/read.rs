@@ -73,8 +73,8 @@ pub struct Options {
     /// Read at the last checkpoint until this time, such as 2027-03-31T23:59:59.999Z
     #[arg(long, group = "consistency", value_name = "TIME")]
     at: Option<Timestamp>,
-    /// Have it proved that the answer is no older than these 64 hexadecimal digits, which nobody may
-    /// know in advance [default with --verify: random]
+    /// Request a proof that the answer is no older than these 64 hexadecimal digits, which nobody may
+    /// know in advance. Only --verify checks it [default with --verify: random]
     #[arg(long, group = "consistency", value_name = "HEX")]
     nonce: Option<Nonce>,
     /// Verify against genesis that the answer holds at its checkpoint and, for a current read, that
