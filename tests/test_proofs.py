@@ -62,7 +62,8 @@ def test_freshness_matches_the_vector_and_needs_every_byte_and_the_stated_height
     for index, data in enumerate(inputs):
         for offset in range(len(data)):
             altered = data[:offset] + bytes([data[offset] ^ 1]) + data[offset + 1 :]
-            nonce, path, statements = [*inputs[:index], altered, *inputs[index + 1 :]]
+            arguments = [*inputs[:index], altered, *inputs[index + 1 :]]
+            nonce, path, statements = arguments
             with pytest.raises(VerificationError):
                 VERIFIER.verify_freshness(nonce, path, statements, header)
 
