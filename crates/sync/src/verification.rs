@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use quorumsync_types::{
-    CheckpointProof, Chunk, ChunkDescriptor, ChunkPosition, ChunkReply, Credential, EraTable,
-    Evidence, FeedFrame, Manifest, NodeId, Signed, SignedClaim, Update, UpdateDigest, UpdatesReply,
-    VerifiedChunk, VerifiedEvidence, VerifiedWindow,
+    CheckpointProof, Chunk, ChunkDescriptor, ChunkPosition, ChunkReply, Credential, DataClaim,
+    EraTable, Evidence, FeedFrame, Manifest, NodeId, Signed, SignedClaim, Update, UpdateDigest,
+    UpdatesReply, VerifiedChunk, VerifiedEvidence, VerifiedWindow,
 };
 use quorumsync_wire::Codec;
 
@@ -87,6 +87,11 @@ impl ExpectedChunk {
 
     pub(crate) fn descriptor(&self) -> &ChunkDescriptor {
         &self.checkpoint.manifest().chunks[self.index as usize]
+    }
+
+    pub(crate) fn to_claim(&self) -> DataClaim {
+        let header = &self.checkpoint.manifest().header;
+        DataClaim::for_verified_chunk(header, self.index, self.descriptor().digest)
     }
 
     /// Checks the bytes of `reply`. Its signature is verified only if they are wrong.

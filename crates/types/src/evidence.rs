@@ -8,9 +8,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
-    CheckpointProof, CheckpointVote, ChunkDescriptor, ChunkDigest, ChunkPosition, Commitment,
-    Credential, Digest, Domain, EraTable, FORMAT_VERSION, Identity, InvalidData, LedgerId,
-    MAX_CHUNK_BYTES, MAX_UPDATE_BYTES, NodeId, Signable, Signature, Signed, SliceProof,
+    CheckpointHeader, CheckpointProof, CheckpointVote, ChunkDescriptor, ChunkDigest, ChunkPosition,
+    Commitment, Credential, Digest, Domain, EraTable, FORMAT_VERSION, Identity, InvalidData,
+    LedgerId, MAX_CHUNK_BYTES, MAX_UPDATE_BYTES, NodeId, Signable, Signature, Signed, SliceProof,
     UpdateDigest, UpdateView, compute_chunk_list_root, decode, encode, encoded_len, require_match,
 };
 
@@ -23,12 +23,16 @@ const EXCESS_RANGE: Range<usize> = MAX_UPDATE_BYTES..MAX_UPDATE_BYTES + 1;
 /// What a server asserts about the bytes of one reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum DataClaim {
-    /// The certified chunk at `position` has `digest`.
+    /// The certified chunk at `position` has `digest`. Version 0.1.0 signed these, and their evidence
+    /// stays valid. An honest node no longer does, because a forged header would refute them.
     Chunk { position: ChunkPosition, digest: ChunkDigest },
     /// The bodies whose digests form the list `served` are the updates of the list `named`. Both are
     /// results of [`compute_list_digest`], and they are equal in every true claim. A feed frame lists
     /// commitments instead; see [`crate::FeedFrame::compute_claim`].
     Updates { named: Digest, served: Digest },
+    /// The chunk at `position` has `digest` in the list with `chunk_list_root`. No other list refutes
+    /// that, so the leaked keys of a closed era cannot turn it into evidence.
+    ListedChunk { position: ChunkPosition, digest: ChunkDigest, chunk_list_root: Digest },
 }
 
 impl Signable for DataClaim {
@@ -39,6 +43,37 @@ impl DataClaim {
     /// Tells whether the claim is false whatever is certified.
     pub fn is_contradictory(&self) -> bool {
         matches!(self, Self::Updates { named, served } if named != served)
+    }
+
+    /// The claim of a server that verified `digest` against the chunk list of `header`.
+    pub fn for_verified_chunk(header: &CheckpointHeader, index: u32, digest: ChunkDigest) -> Self {
+        let position = ChunkPosition { checkpoint: header.number, index };
+        Self::ListedChunk { position, digest, chunk_list_root: header.chunk_list_root }
+    }
+
+    /// Returns the position and the digest, if this is a claim about a chunk.
+    pub fn get_chunk(&self) -> Option<(ChunkPosition, ChunkDigest)> {
+        match *self {
+            Self::Chunk { position, digest } | Self::ListedChunk { position, digest, .. } => {
+                Some((position, digest))
+            }
+            Self::Updates { .. } => None,
+        }
+    }
+
+    /// Tells whether `descriptors`, the chunk list of `header`, show that this claim is false.
+    pub fn is_refuted_by(
+        &self,
+        header: &CheckpointHeader,
+        descriptors: &[ChunkDescriptor],
+    ) -> bool {
+        let names_other_list = matches!(self, Self::ListedChunk { chunk_list_root, .. }
+            if *chunk_list_root != header.chunk_list_root);
+        !names_other_list
+            && self.get_chunk().is_some_and(|(position, digest)| {
+                let listed = descriptors.get(position.index as usize).map(|chunk| chunk.digest);
+                position.checkpoint == header.number && listed != Some(digest)
+            })
     }
 
     /// The claim of a server that verified its bodies against `digests`.
@@ -178,10 +213,7 @@ impl Evidence {
                     "chunk list",
                     header.number,
                 )?;
-                let DataClaim::Chunk { position, digest } = claim.claim else { return Ok(false) };
-                let certified_digest =
-                    descriptors.get(position.index as usize).map(|descriptor| descriptor.digest);
-                position.checkpoint == header.number && certified_digest != Some(digest)
+                claim.claim.is_refuted_by(&header, descriptors)
             }
             Self::WrongUpdates { claim } => {
                 claim.verify(eras)?;

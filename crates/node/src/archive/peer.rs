@@ -159,7 +159,7 @@ impl Server {
     }
 
     fn read_reply(&self, request: &DataRequest) -> Option<SyncMessage> {
-        let result = self.source.read_reply(request, |chunk| {
+        let result = self.source.read_reply(request, |_, chunk| {
             self.status.lock().counters.bytes_read += chunk.bytes().len() as u64;
             SyncMessage::Chunk(Box::new(ChunkReply {
                 position: chunk.position(),

@@ -4,7 +4,9 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use quorumsync_archive::{ArchiveError, ArchiveReader, Objects};
-use quorumsync_types::{CheckpointNumber, DataRequest, SyncMessage, VerifiedChunk};
+use quorumsync_types::{
+    CheckpointHeader, CheckpointNumber, DataRequest, SyncMessage, VerifiedChunk,
+};
 
 use crate::Node;
 
@@ -65,13 +67,14 @@ impl ArchiveSource {
     pub(crate) fn read_reply(
         &self,
         request: &DataRequest,
-        create_chunk_reply: impl FnOnce(VerifiedChunk) -> SyncMessage,
+        create_chunk_reply: impl FnOnce(&CheckpointHeader, VerifiedChunk) -> SyncMessage,
     ) -> Result<Option<SyncMessage>, ReadFailure> {
         let Some(checkpoint) = request.get_history_checkpoint() else { return Ok(None) };
         self.read_checkpoint(checkpoint, |archive| {
             Ok(match *request {
                 DataRequest::Chunk(position) => {
-                    archive.read_chunk(position)?.map(create_chunk_reply)
+                    let header = archive.read_manifest(checkpoint)?.header;
+                    archive.read_chunk(position)?.map(|chunk| create_chunk_reply(&header, chunk))
                 }
                 DataRequest::Outcomes { .. } => Some(SyncMessage::Outcomes {
                     checkpoint,

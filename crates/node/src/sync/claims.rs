@@ -3,9 +3,7 @@
 use std::collections::BTreeMap;
 
 use quorumsync_storage::{StorageError, StoreReader};
-use quorumsync_types::{
-    CheckpointProof, DataClaim, EraTable, Evidence, SignedClaim, VerifiedEvidence,
-};
+use quorumsync_types::{CheckpointProof, EraTable, Evidence, SignedClaim, VerifiedEvidence};
 
 use super::skip_recoverable;
 
@@ -31,10 +29,10 @@ fn build_proof(
     eras: &EraTable,
     claim: SignedClaim,
 ) -> Result<Option<VerifiedEvidence>, StorageError> {
-    let DataClaim::Chunk { position, digest } = claim.claim else { return Ok(None) };
+    let Some((position, _)) = claim.claim.get_chunk() else { return Ok(None) };
     let Some(manifest) = store.read_manifest(position.checkpoint)? else { return Ok(None) };
-    let descriptor = manifest.chunks.get(position.index as usize);
-    if descriptor.is_some_and(|chunk| chunk.digest == digest) || claim.verify(eras).is_err() {
+    if !claim.claim.is_refuted_by(&manifest.header, &manifest.chunks) || claim.verify(eras).is_err()
+    {
         return Ok(None);
     }
     Ok(store.read_window_prefix(position.checkpoint, 1)?.and_then(|window| {

@@ -9,7 +9,10 @@ use quorumsync_storage::{
 use quorumsync_sync::{
     Command, Completion, DamageList, ExpectedChunk, Job, SyncConfig, SyncMachine,
 };
-use quorumsync_types::{CheckpointNumber, EraTable, Message, Now, VerifiedWindow, encoded_len};
+use quorumsync_types::{
+    CheckpointNumber, DataRequest, EraTable, Message, NodeId, Now, SyncMessage, VerifiedWindow,
+    encoded_len,
+};
 
 use super::{
     claims::check_claims,
@@ -88,6 +91,15 @@ impl SyncExecutor {
         self.responder.archive_source = source;
     }
 
+    /// Returns what [`Job::Serve`] sends to `peer`.
+    pub fn build_reply(
+        &self,
+        peer: NodeId,
+        request: DataRequest,
+    ) -> Result<SyncMessage, StorageError> {
+        self.responder.build_reply(peer, request)
+    }
+
     /// Fails only if the node must stop.
     pub fn execute(&self, job: Job) -> Result<Completion, StorageError> {
         Ok(match job {
@@ -103,7 +115,7 @@ impl SyncExecutor {
                 Completion::ChunksWritten(write_chunk_batch(&self.log_writer, &self.store, batch)?)
             }
             Job::Serve(ticket, request) => {
-                let reply = Message::Sync(self.responder.build_reply(ticket.peer, request)?);
+                let reply = Message::Sync(self.build_reply(ticket.peer, request)?);
                 Completion::Served { ticket, byte_count: encoded_len(&reply), reply }
             }
             Job::CacheUpdates(header, payload) => {

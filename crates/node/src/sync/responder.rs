@@ -102,10 +102,13 @@ impl Responder {
                 .store
                 .read_window_prefix(first, length.into())?
                 .map(|window| SyncMessage::Window(Box::new(window))),
-            DataRequest::Chunk(position) => self
-                .store
-                .read_chunk_for_peer(position)?
-                .map(|chunk| self.sign_chunk(peer, position, chunk)),
+            DataRequest::Chunk(position) => match self.store.read_chunk_for_peer(position)? {
+                Some(chunk) => {
+                    let header = self.store.read_header(position.checkpoint)?;
+                    Some(self.sign_chunk(peer, &header, position, chunk))
+                }
+                None => None,
+            },
             DataRequest::Sketch { checkpoint, cell_count } => {
                 let cell_count = CellCount::new(cell_count as usize).ok();
                 self.load_checkpoint(checkpoint)?
@@ -145,13 +148,22 @@ impl Responder {
         let source =
             self.archive_source.as_ref().filter(|_| self.identity.node_id().is_authority());
         source?
-            .read_reply(request, |chunk| self.sign_chunk(peer, chunk.position(), chunk.into()))
+            .read_reply(request, |header, chunk| {
+                self.sign_chunk(peer, header, chunk.position(), chunk.into())
+            })
             .ok()?
     }
 
-    fn sign_chunk(&self, peer: NodeId, position: ChunkPosition, chunk: ServedChunk) -> SyncMessage {
+    fn sign_chunk(
+        &self,
+        peer: NodeId,
+        header: &CheckpointHeader,
+        position: ChunkPosition,
+        chunk: ServedChunk,
+    ) -> SyncMessage {
         let ServedChunk { digest, checksum, bytes } = chunk;
-        let claim = SignedClaim::new(DataClaim::Chunk { position, digest }, &self.identity);
+        let claim = DataClaim::for_verified_chunk(header, position.index, digest);
+        let claim = SignedClaim::new(claim, &self.identity);
         let bytes = self.encoder.encode_chunk(Instant::now(), peer, bytes);
         SyncMessage::Chunk(Box::new(ChunkReply { position, claim, checksum, bytes }))
     }

@@ -2,8 +2,9 @@
 
 use quorumsync_storage::FileSystem;
 use quorumsync_types::{
-    CheckpointHeader, CheckpointNumber, CheckpointProof, Digest, EraNumber, ForkProof,
-    MAX_RULES_VERSION, Message, NodeId, SecretKey, SyncMessage,
+    CheckpointHeader, CheckpointNumber, CheckpointProof, ChunkPosition, DataRequest, Digest,
+    EraNumber, Evidence, ForkProof, MAX_RULES_VERSION, Message, NodeId, SecretKey, SyncMessage,
+    compute_chunk_list_root,
 };
 
 use crate::{SECOND, authority, cluster::Cluster, evidence::create_proof, mirror};
@@ -179,4 +180,23 @@ fn mirror_whose_store_continues_a_closed_era_is_not_current() {
         cluster.run_for(SECOND);
         assert_eq!(cluster.read_current(mirror(0), 3 * SECOND), None, "{closing_number}");
     }
+}
+
+#[test]
+fn closed_era_cannot_turn_a_true_chunk_claim_into_evidence() {
+    let mut cluster = Cluster::start_with_feed(1, 2);
+    cluster.run_load(2, 5);
+    let header = cluster.chain.get_header();
+    cluster.close_era(|_| {});
+    let request = DataRequest::Chunk(ChunkPosition { checkpoint: header.number, index: 0 });
+    let reply = cluster.get_process(authority(3)).executor.build_reply(mirror(1), request);
+    let Ok(SyncMessage::Chunk(reply)) = reply else { panic!("unexpected {reply:?}") };
+    let forged = CheckpointHeader { chunk_list_root: compute_chunk_list_root(&[]), ..header };
+    let certificate = cluster.chain.ledger.certify(forged);
+    let checkpoint = Box::new(CheckpointProof { ancestors: Vec::new(), certificate });
+    let evidence = Evidence::WrongChunk { claim: reply.claim, checkpoint, descriptors: Vec::new() };
+    let file = evidence.encode_file(header.ledger_id);
+    broadcast_forgery(&mut cluster, SyncMessage::Evidence(Box::new(evidence)));
+    assert_eq!(cluster.get_status(authority(0)).banned_peers, []);
+    assert!(Evidence::verify_file(&file, &cluster.chain.ledger.eras).is_err());
 }

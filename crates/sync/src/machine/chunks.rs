@@ -1,7 +1,9 @@
 //! A chunk reply's way to the store and to other replicas: it is matched with its request, verified,
 //! cached and announced.
 
-use quorumsync_types::{ChunkReply, DataRequest, MAX_CHUNK_BYTES, NodeId, VerifiedChunk};
+use quorumsync_types::{
+    ChunkReply, DataClaim, DataRequest, MAX_CHUNK_BYTES, NodeId, VerifiedChunk,
+};
 
 use super::SyncMachine;
 use crate::{
@@ -70,21 +72,32 @@ impl SyncMachine {
                 received.byte_count -= received.reply.bytes.len() - payload.len();
                 received.reply.bytes = payload;
             }
-            self.offer_chunk(received.reply, &chunk, received.byte_count);
+            self.offer_chunk(
+                received.reply,
+                received.expected.to_claim(),
+                &chunk,
+                received.byte_count,
+            );
             self.accept_chunks(vec![chunk], received.expected.compute_share());
         }
     }
 
     /// Announces a verified chunk before the store has it, if a follower may need it and it fits in memory.
     /// Near the head, the store keeps pace with a slow link and caches what peers request.
-    fn offer_chunk(&mut self, reply: ChunkReply, chunk: &VerifiedChunk, byte_count: usize) {
+    fn offer_chunk(
+        &mut self,
+        reply: ChunkReply,
+        claim: DataClaim,
+        chunk: &VerifiedChunk,
+        byte_count: usize,
+    ) {
         let (position, state) = (reply.position, &self.state);
         if position.checkpoint > state.progress.stored.number
             && (state.progress.mode == Mode::CatchingUp || self.fetcher.is_pipeline_deep())
             // A faulty peer must not make this replica relay a padded encoding.
             && reply.bytes.len() <= chunk.bytes().len()
             && self.advertiser.is_needed(state, position)
-            && self.uploads.cache.add_chunk(reply, chunk.digest(), byte_count as u64)
+            && self.uploads.cache.add_chunk(reply, claim, byte_count as u64)
         {
             self.advertiser.announce_chunk(position);
         }

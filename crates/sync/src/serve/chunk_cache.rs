@@ -10,7 +10,7 @@ use std::{
 };
 
 use quorumsync_types::{
-    CheckpointNumber, ChunkDigest, ChunkPosition, ChunkReply, DataClaim, Identity, SignedClaim,
+    CheckpointNumber, ChunkPosition, ChunkReply, DataClaim, Identity, SignedClaim,
 };
 
 use crate::tuning::TUNING;
@@ -20,8 +20,8 @@ struct CachedChunk {
     reply: ChunkReply,
     /// The size of `reply` on a link.
     byte_count: u64,
-    /// The certified digest, while `reply` still has the claim of the peer that sent it.
-    unsigned_digest: Option<ChunkDigest>,
+    /// The true claim, while `reply` still has that of the peer that sent it.
+    unsigned_claim: Option<DataClaim>,
 }
 
 /// An announced chunk must not be refused, so none is evicted before the store can serve it.
@@ -41,9 +41,9 @@ impl ChunkCache {
         Self { max_bytes, byte_count, unwritten, written, evictions }
     }
 
-    /// Adds `reply`, whose content was verified against `digest`. Returns `false` if unwritten chunks
+    /// Adds `reply`, for whose content `claim` was verified. Returns `false` if unwritten chunks
     /// leave less than `byte_count` bytes.
-    pub fn add_chunk(&mut self, reply: ChunkReply, digest: ChunkDigest, byte_count: u64) -> bool {
+    pub fn add_chunk(&mut self, reply: ChunkReply, claim: DataClaim, byte_count: u64) -> bool {
         if self.contains(reply.position) {
             return true;
         }
@@ -53,7 +53,7 @@ impl ChunkCache {
             }
         }
         self.byte_count += byte_count;
-        let chunk = CachedChunk { reply, byte_count, unsigned_digest: Some(digest) };
+        let chunk = CachedChunk { reply, byte_count, unsigned_claim: Some(claim) };
         self.unwritten.insert(chunk.reply.position, chunk);
         true
     }
@@ -97,8 +97,8 @@ impl ChunkCache {
     ) -> Option<(ChunkReply, u64)> {
         let chunk =
             self.written.get_mut(&position).or_else(|| self.unwritten.get_mut(&position))?;
-        if let Some(digest) = chunk.unsigned_digest.take() {
-            chunk.reply.claim = SignedClaim::new(DataClaim::Chunk { position, digest }, identity);
+        if let Some(claim) = chunk.unsigned_claim.take() {
+            chunk.reply.claim = SignedClaim::new(claim, identity);
         }
         Some((chunk.reply.clone(), chunk.byte_count))
     }
@@ -113,11 +113,14 @@ impl ChunkCache {
 
 #[cfg(test)]
 mod tests {
-    use quorumsync_types::{MirrorId, testing::TestLedger};
+    use quorumsync_types::{ChunkDigest, Digest, MirrorId, testing::TestLedger};
 
     use super::*;
 
-    const DIGEST: ChunkDigest = ChunkDigest([7; 32]);
+    fn create_true_claim(position: ChunkPosition) -> DataClaim {
+        let (digest, chunk_list_root) = (ChunkDigest([7; 32]), Digest([8; 32]));
+        DataClaim::ListedChunk { position, digest, chunk_list_root }
+    }
 
     fn locate_chunk(number: u64) -> ChunkPosition {
         ChunkPosition { checkpoint: CheckpointNumber(number), index: 0 }
@@ -129,7 +132,7 @@ mod tests {
         let claim = DataClaim::Chunk { position, digest: ChunkDigest::default() };
         let claim = SignedClaim::new(claim, &ledger.derive_identity(MirrorId(1)));
         let reply = ChunkReply { position, claim, checksum: 0, bytes: Default::default() };
-        cache.add_chunk(reply, DIGEST, 100)
+        cache.add_chunk(reply, create_true_claim(position), 100)
     }
 
     fn list_numbers(cache: &ChunkCache) -> Vec<u64> {
@@ -163,7 +166,7 @@ mod tests {
         let (mut cache, ledger) = (ChunkCache::new(100), TestLedger::new(1, 4, 2));
         let (position, identity) = (locate_chunk(1), ledger.derive_identity(MirrorId(2)));
         add_chunk(&mut cache, 1);
-        let expected = SignedClaim::new(DataClaim::Chunk { position, digest: DIGEST }, &identity);
+        let expected = SignedClaim::new(create_true_claim(position), &identity);
         for _ in 0..2 {
             assert_eq!(cache.build_reply(position, &identity).unwrap().0.claim, expected);
         }

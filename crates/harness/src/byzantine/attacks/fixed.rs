@@ -222,7 +222,7 @@ impl Fault {
                 flip_last_bit(&mut reply.bytes);
                 let digest = ChunkDigest::compute(&reply.bytes);
                 reply.claim = SignedClaim::new(
-                    DataClaim::Chunk { position: reply.position, digest },
+                    super::wrong_data::create_chunk_claim(reply, digest),
                     identity,
                 );
             }

@@ -84,8 +84,8 @@ impl WrongData {
         self.alter_bodies(context, &mut bodies)?;
         let bytes = pack_chunks(&bodies).first().map(Chunk::bytes).cloned().unwrap_or_default();
         reply.bytes = context.codec.encode_chunk(&bytes);
-        let (position, digest) = (reply.position, ChunkDigest::compute(&bytes));
-        self.replace_claim(context, &mut reply.claim, DataClaim::Chunk { position, digest });
+        let claim = create_chunk_claim(reply, ChunkDigest::compute(&bytes));
+        self.replace_claim(context, &mut reply.claim, claim);
         Some(ActionKind::AlteredChunks)
     }
 
@@ -216,5 +216,15 @@ impl Attack for WrongData {
             // It is no provable offence, since a receiver drops it unchecked at the owner's cap.
             context.inject_message(context.honest_authorities.clone(), message);
         }
+    }
+}
+
+/// Returns the claim of `reply` with another `digest`.
+pub(super) fn create_chunk_claim(reply: &ChunkReply, digest: ChunkDigest) -> DataClaim {
+    match reply.claim.claim {
+        DataClaim::ListedChunk { position, chunk_list_root, .. } => {
+            DataClaim::ListedChunk { position, digest, chunk_list_root }
+        }
+        _ => DataClaim::Chunk { position: reply.position, digest },
     }
 }
