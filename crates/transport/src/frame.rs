@@ -16,7 +16,7 @@ pub(crate) const GENESIS_KEYS_TAG: u8 = 0x7f;
 /// Precedes a mirror's new certificate. No message has this tag.
 pub(crate) const CERTIFICATE_TAG: u8 = 0x7e;
 /// More than any message has before its payload.
-const MAX_HEAD_BYTES: usize = 256;
+const MAX_HEAD_BYTES: usize = 320;
 
 /// An encoded frame. Clones share the bytes.
 #[derive(Clone)]
