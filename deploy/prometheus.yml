@@ -44,7 +44,7 @@ scrape_configs:
           checkpoints_from_chunks_total|checkpoints_from_feed_total|checkpoints_from_sketch_total|\
           chunk_wire_bytes_total|\
           chunk_requests_overdue_total|chunks_repaired_total|damaged_item_count|extra_updates_in_guess_total|\
-          fallbacks_to_chunks_total|feed_child_count|feed_parents_replaced_total|forked_at|incidents_total|\
+          fallbacks_to_chunks_total|feed_child_count|feed_parents|feed_parents_replaced_total|forked_at|incidents_total|\
           is_disk_full|largest_sketches_failed_total|messages_rate_limited_total|missing_bytes|oldest_checkpoint|\
           probe_latencies_answered_p(50|99)_ms|probe_latencies_pacing_p(50|99)_ms|\
           probe_latencies_satisfied_p(50|99)_ms|probes_sent_total|sketches_decoded_total|sketches_failed_total|\
