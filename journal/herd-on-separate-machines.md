@@ -112,3 +112,9 @@ The busiest authority sent 308 Mbit/s before the return, against 203 in the firs
 | the end | 1.2 s | Find what the whole herd waits for. |
 
 A profile of a live mirror at 45eb157f is flat: hashing takes 12%, first touches of memory in the kernel 6%, `memmove` 5%, copies to user space 4%, and no other function over 5%.
+
+## Full size
+
+**The question.** Does the result of 100 hold for 300, where the herd must share each import among three times as many mirrors, and 600 mirrors hang on stripes and on relayed freshness proofs?
+And are the last mirrors at the limit of their machines? The product's number is defined at this size, so nothing smaller answers it: `scenarios/scale/herd-600.toml` on 492 machines with 1,376 cores.
+To find a slow machine's limit, each of the herd's machines also receives from four others with `iperf3`, before and after the return, while its stolen time is sampled.
