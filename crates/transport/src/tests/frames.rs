@@ -46,7 +46,8 @@ async fn chunk_arrives_aligned_and_only_with_its_stated_length() {
     let position = ChunkPosition { checkpoint: CheckpointNumber(3), index: 1 };
     for (server, byte_count) in [(SERVER, 1), (MIRROR, 1), (SERVER, 9_000), (MIRROR, 200_000)] {
         let bytes: Vec<_> = (0..byte_count).map(|index| index as u8).collect();
-        let claim = DataClaim::Chunk { position, digest: ChunkDigest::compute(&bytes) };
+        let digest = ChunkDigest::compute(&bytes);
+        let claim = DataClaim::for_verified_chunk(ledger.eras.genesis_header(), 1, digest);
         let claim = SignedClaim::new(claim, &ledger.derive_identity(server));
         let reply = ChunkReply { position, claim, checksum: 7, bytes: bytes.into() };
         let expected = Message::Sync(SyncMessage::Chunk(Box::new(reply)));
