@@ -140,3 +140,19 @@ signs nothing later. The review was by reading and is model-labelled; none of it
 | 13 | A lifetime of seven days at most, and the tool's record. A later change also ends the honest members' readiness for the earlier one |
 | 14 | Readiness includes holding the history, so leavers wait for no attestation |
 | 15 | `limit_suspensions` and `adapt_penalties` |
+
+## Review of the code
+
+A second review, model-labelled, read the code against the points above. It found no fault in the closing rules, the handover or `unfence`.
+Its findings all concern what a closed era's keys can sign, or addresses:
+[ancestors](bug-closed-era-proves-any-ancestor.md), [framed servers](bug-closed-era-frames-honest-servers.md),
+[mirrors outside their era](bug-mirror-current-outside-its-era.md) and [wrong addresses](bug-wrong-era-addresses-are-final.md).
+
+**Open.** A closed era's history is verified forward, by its own certificates, although the table holds its closing header. The following was read, and not run.
+
+- A node that catches up can be led onto a false branch, even with a pinned era. Forged totals then overflow in `ChunkSlot::list_slots` and `SnapshotAssembler::new`.
+- A repair of consecutive lost manifests accepts a forged one whose child is lost too. Its totals decide where its chunks are written.
+- The pages of an absence proof are linked by number, so a page within a closed era can be forged.
+
+Verifying a closed era's headers backward from its closing header would end the first two. It needs a request for headers alone, or a repair that starts at the end of a gap.
+The third needs each page to name the digest of the next.

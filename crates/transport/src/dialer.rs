@@ -72,7 +72,6 @@ async fn dial_and_serve(endpoint: &Endpoint, link: &Link, resolver: &mut Resolve
     }
 }
 
-/// Tries the addresses of the peer's host name until the peer itself answers at one.
 async fn dial_peer(
     endpoint: &Endpoint,
     link: &Link,
@@ -81,19 +80,47 @@ async fn dial_peer(
     let descriptor = (endpoint.descriptors.try_acquire(link.peer, Direction::Dialed))
         .ok_or(ConnectionError::NoDescriptor)?;
     let resolution = resolver.resolve_peer(endpoint, link).await;
+    let (stream, peer) = match dial_addresses(endpoint, link, resolution.addresses).await {
+        Ok(connection) => connection,
+        Err(error @ ConnectionError::Refused(_)) => return Err(error),
+        Err(error) => (dial_default_address(endpoint, link).await)
+            .ok_or_else(|| resolution.error.map_or(error, ConnectionError::Unresolvable))?,
+    };
+    let process = endpoint.processes.admit_process(&peer)?;
+    Ok((stream, ConnectionPermit::new(&peer, descriptor, process)))
+}
+
+/// Only a connected quorum can correct the addresses of an era, so wrong ones must not be the only ones.
+async fn dial_default_address(
+    endpoint: &Endpoint,
+    link: &Link,
+) -> Option<(Stream, AuthenticatedPeer)> {
+    let name = endpoint.default_addresses.lock().get(&link.peer).cloned()?;
+    if link.get_address().as_ref() == Some(&name) {
+        return None;
+    }
+    let addresses = run_with_timeout(CONNECT_TIMEOUT, (endpoint.name_service)(name)).await?.ok()?;
+    dial_addresses(endpoint, link, addresses).await.ok()
+}
+
+/// Tries `addresses` until the peer itself answers at one.
+async fn dial_addresses(
+    endpoint: &Endpoint,
+    link: &Link,
+    addresses: Vec<SocketAddr>,
+) -> Result<(Stream, AuthenticatedPeer), ConnectionError> {
     let mut last_error = ConnectionError::Unresolvable(io::ErrorKind::NotFound.into());
-    for address in resolution.addresses {
+    for address in addresses {
         match dial_address(endpoint, link, address).await {
-            Ok((stream, peer)) => {
+            Ok(connection) => {
                 link.known_addresses.lock().prefer_address(address);
-                let process = endpoint.processes.admit_process(&peer)?;
-                return Ok((stream, ConnectionPermit::new(&peer, descriptor, process)));
+                return Ok(connection);
             }
             Err(error @ ConnectionError::Refused(_)) => return Err(error),
             Err(error) => last_error = error,
         }
     }
-    Err(resolution.error.map_or(last_error, ConnectionError::Unresolvable))
+    Err(last_error)
 }
 
 async fn dial_address(

@@ -71,6 +71,7 @@ impl Transport {
             ),
             processes: ProcessTable::default(),
             authority_sources: Mutex::default(),
+            default_addresses: Mutex::default(),
             authenticator: Authenticator::new(&config.identity, config.eras.clone())?,
             inbound,
             name_service,
@@ -97,8 +98,9 @@ impl Transport {
         processes.find_duplicate(Instant::now(), peer).or_else(|| peers.get_failure(peer))
     }
 
-    /// Sets the address of an authority of genesis, unless a later era gives one.
+    /// Sets the address of an authority of genesis. If a later era gives one, that is dialed first.
     pub fn set_default_address(&self, peer: NodeId, address: String) {
+        self.endpoint.default_addresses.lock().insert(peer, address.clone());
         let _era_changes = self.endpoint.applied_era.lock();
         if self.get_address(peer).is_none() {
             self.set_address(peer, address);
@@ -201,6 +203,8 @@ pub(crate) struct Endpoint {
     pub processes: ProcessTable,
     /// The address from which each authority last connected, or else at which it was first dialed.
     pub authority_sources: Mutex<HashMap<NodeId, IpAddr>>,
+    /// The configured `host:port` of each authority of genesis.
+    pub default_addresses: Mutex<HashMap<NodeId, String>>,
     runtime: tokio::runtime::Handle,
     shutdown: CancellationToken,
 }

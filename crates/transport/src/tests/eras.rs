@@ -55,6 +55,17 @@ async fn dialer_learns_where_an_authority_moved_from_the_node_at_its_old_address
 }
 
 #[tokio::test]
+async fn configured_address_is_dialed_if_the_era_has_a_wrong_one() {
+    let ledger = create_ledger();
+    let (mut server, other) =
+        (TestNode::start(&ledger, SERVER), TestNode::start(&ledger, AUTHORITY));
+    append_era(&ledger, describe_era(&ledger, &[0, 1, 2, 3], &other));
+    let mirror = TestNode::start(&ledger, MIRROR);
+    mirror.transport.set_default_address(SERVER, server.transport.get_local_address().to_string());
+    mirror.send_probes_during(server.expect_probe(MIRROR, 0)).await;
+}
+
+#[tokio::test]
 async fn node_without_a_credential_fetches_a_chain_of_several_pages() {
     let (old_ledger, ledger) = (create_ledger(), create_ledger());
     let server = TestNode::start(&ledger, SERVER);
