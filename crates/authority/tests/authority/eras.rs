@@ -161,6 +161,20 @@ fn later_change_supersedes_the_pending_one() {
 }
 
 #[test]
+fn change_that_precedes_the_first_checkpoint_stays_pending() {
+    let mut node = Node::new();
+    node.disk = Default::default();
+    let mut node = node.restart();
+    let ledger = node.peers.ledger.clone();
+    let next = ledger.describe_era(&[0, 1, 2], &[]);
+    let approved =
+        ledger.approve_change(TestLedger::create_change(next, ledger.genesis.timestamp_ms));
+    assert_eq!(node.machine.handle_era_change(node.now, approved), Ok(()));
+    node.advance_ms(1_000);
+    assert!(node.get_status().era_change.is_some());
+}
+
+#[test]
 fn change_without_a_quorum_of_approvals_is_an_incident_and_is_not_passed_on() {
     let mut node = Node::new();
     let mut approved = approve_era(&node.peers, node.peers.ledger.describe_era(&[1], &[]));
