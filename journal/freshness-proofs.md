@@ -38,6 +38,21 @@ with four probes a second each, which would have paid the delay for nothing.
 leaves a bulk connection with heartbeats open, in time from every mirror to every authority. A mirror that uses relays now audits only a fixed eighth of the authorities, and
 that share of the stand-ins keeps such a connection. Closing idle connections would be the cleaner cure, but an authority relies on those that a mirror behind NAT has opened.
 
+**Batches in phase.** We had calculated 30 ms for an answer, and measured 57. One root starts every authority's pacing at the same instant, so the echo and the statement each waited a whole
+interval. The simulator did not show it: 39 ms with and without the cure, a random cost of 70 to 130% for each batch. On real processes at 200 mirrors, it took the median from 59 to 43 ms, and the
+load from 0.46 to 0.50 cores, in one pair of runs.
+
+**The second measurement,** with that and the auditors' connections, found the machine's host contended. Every other figure in this entry precedes both changes.
+
+| seconds for which the machine's CPUs waited for the host | cores at 200, 2,000 | rise | Mbit/s at 200, 2,000 | median answer at 200, 2,000 |
+|---|---|---|---|---|
+| 13 | 0.48, 0.74 | **0.26** | 17.9, 34.2 | 39, 46 ms |
+| 135 | 0.50, 0.82 | 0.31 | 17.7, 33.0 | 43, 67 ms |
+| 625; under half of the probes were answered | 0.50, 0.69 | | 13.3, 19.3 | 201, 467 ms |
+
+The one-zone scenario [below](#latency-and-rate) ran after each of the last two: a p99 of 183 ms for plain reads through relays, and of 1,802 ms with a nonce.
+So the rise is at its target or just above it. By our estimate over half of it is the heartbeats and idle probes of 1,800 more connections, not the relayed probes.
+
 ## Memory images
 
 An authority's defence was per connection, and a faulty relay keeps its old one.
@@ -81,11 +96,24 @@ Scaled down, on the same machine: 12 mirrors with 25 reads a second each, 4,000 
 
 One probe releases all its reads at once, and one client may queue 1,024. That is the likely cause of the refusals; the benchmark does not record their code.
 
+## Herds and faulty mirrors
+
+Real processes, scaled down, one run each. Half of the mirrors return, a fifth flood the relays, and f authorities are faulty relays. A fifth of the reads have a nonce.
+
+| | survivors' reads answered; p99 | last returning mirror current | a mirror's cores |
+|---|---|---|---|
+| `herd/relays.toml`, 7 + 20 nodes, at a load average of 196 | 100%; 424 ms | 3.2 s | 0.056 |
+| the same with direct probes, at the same time | 100%; 1,634 ms | 3.3 s | 0.057 |
+| 10 + 40 nodes at 3,000 updates/s, before the striped feed, with the faulty mirrors dripping too | **99.78%**; 898 ms | run too short | |
+| the same with direct probes | 100%; 635 ms | run too short | |
+
+The third row misses the aim of 99.9%, and was not traced. Its reads were near their timeout with direct probes too, and a faulty relay adds up to 200 ms.
+
 ## Tests that misled
 
 - A simulated power loss of both relays took 1.1 s, against 0.4 s with direct probes. Over 32 seeds the two had the same range, 0.3 to 1.2 s: the dead were feed roots too.
-- A liar that drew a new lie for each reply let the planted bug `trusted-relay` pass 1,000 seeds, because its first crude lie cost it its mirrors. One that keeps each lie for 4 s is caught in 2 of 1,000.
-  `height-before-root` is caught in 67 of 100.
+- The random simulator plans rarely make a mirror use a lying relay: with four versions of the liar or the patch, the planted bug `trusted-relay` was caught in 0, 2 and 0 of 1,000 seeds, and 1 of 300. A scenario
+  that puts the liar in the mirrors' zone caught it in three of three runs. The simulator catches `height-before-root` in 67 of 100 seeds.
 
 ## What remains
 

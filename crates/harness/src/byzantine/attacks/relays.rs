@@ -77,11 +77,10 @@ impl FalseFreshness {
         let kind = context.get_period_index(LIE_PERIOD_S).wrapping_add(own_index.0.into()) % 6;
         match kind {
             0 => (reply.path, statements) = (old.path, FreshnessStatements::clone(&old.statements)),
-            // The mirror is unlikely to know of a later certificate than its relay does.
             1 => statements
                 .groups
                 .iter_mut()
-                .for_each(|(height, _)| *height = context.stored_through),
+                .for_each(|(height, _)| height.0 = height.0.saturating_sub(1)),
             2 => reply.path = NoncePath::default(),
             // The colluders alone, and repeated.
             3 => {
