@@ -92,3 +92,10 @@ One run each on that quiet machine, without the sleep above.
 
 Simulated with 50 mirrors in the zone and 160 s, `zone-outage` took 19.9 s at the median and 20.8 s at worst, and **misses** 1.3 times its floor of 14.3 s. Under `adaptive` the herd took about 23 s. Both lose 2.5 s at the start,
 where attackers hold the first window and fill the authorities' uplinks, and then run at 800 to 860 Mbit/s, since a fifth of the zone uploads nothing.
+
+## Three reports that we followed up
+
+- **Sweep seed 182** had an authority at 108% of its budget over five seconds. Its mean rate was right, and the seconds above it were about one long window above. A server with a budget now shortens a window to a fifth of
+  a second of it, or to one chunk's size, and the seed keeps to 105%. It still downloads 11.8% twice.
+- **Sweep seed 1186** ends with 16 of 24 mirrors behind. Its links have 1.45 times the ledger's rate and lose 1% of their packets. We did not trace it.
+- **A mirror with a slow disk** took 57% of its bytes from authorities at one commit with the feed tree. With stripes, 24 seeds took 0.2 to 1.2%. The cause was not found.

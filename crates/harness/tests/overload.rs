@@ -396,6 +396,13 @@ fn mirrors_recover_although_an_uplink_cannot_carry_a_feed_and_the_minimum_rate()
 }
 
 #[test]
+fn long_windows_do_not_exceed_a_small_budget() {
+    // 24 mirrors return from an outage to authorities that serve 10 Mbit/s, over a round trip of 1 s.
+    let figures = OverloadCase::generate(182).simulate();
+    assert!(figures.authority_budget_share.unwrap() <= 1.05, "{figures:?}");
+}
+
+#[test]
 fn authorities_keep_to_a_budget_of_a_few_replies_per_second() {
     for seed in 1..=4 {
         let case = OverloadCase {

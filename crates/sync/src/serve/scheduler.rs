@@ -4,7 +4,7 @@
 //! it, and precede all but a minimum rate of the others, which holds even when the window is closed.
 //! So do, up to the ledger's rate, a mirror's replies about the newest checkpoints.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, num::NonZeroU64, time::Duration};
 
 use quorumsync_iblt::CellCount;
 use quorumsync_types::{
@@ -221,6 +221,7 @@ impl UploadScheduler {
                 DataRequest::Chunk(position) if is_paced => Some((flow, position)),
                 _ => None,
             };
+            let request = shorten_window(request, state.config.served_bytes_per_second);
             let cost = estimate_reply_bytes(&request, &state.progress);
             let is_archive_read = is_archive_read(state, &request);
             self.running_job_counts[usize::from(is_archive_read)] += 1;
@@ -418,6 +419,16 @@ fn is_archive_read(state: &State, request: &DataRequest) -> bool {
     let archived = CheckpointNumber(1)..=state.progress.pruned_through;
     state.is_authority()
         && request.get_history_checkpoint().is_some_and(|number| archived.contains(&number))
+}
+
+/// Limits a window to the size of a chunk or a fifth of a second of the `budget`, which a reply may exceed
+/// by its whole size. A client accepts any window of the first one's length.
+fn shorten_window(request: DataRequest, budget: Option<NonZeroU64>) -> DataRequest {
+    let (&DataRequest::Window { first, length }, Some(budget)) = (&request, budget) else {
+        return request;
+    };
+    let max_length = (budget.get() / 5).max(MAX_CHUNK_BYTES as u64) / (TUNING.min_cost_bytes / 2);
+    DataRequest::Window { first, length: u64::from(length).min(max_length) as u16 }
 }
 
 /// A bucket passes its burst and one further reply beyond `bytes_per_second`. Together they take at
