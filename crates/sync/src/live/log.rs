@@ -166,23 +166,23 @@ impl FeedLog {
     pub fn find_frames(
         &mut self,
         state: &State,
-        stripe: Stripe,
         commitments: &[CommitmentDigest],
     ) -> Vec<Arc<Signed<FeedFrame>>> {
-        let log = &mut self.stripes[stripe.index()];
-        let mut missing = BTreeSet::from_iter(
-            commitments.iter().filter(|digest| log.commitments.contains(digest)),
-        );
         let (mut frames, mut byte_count) = (Vec::new(), 0);
-        for entry in log.entries.iter_mut().rev() {
-            let missing_count = missing.len();
-            if missing_count == 0 || byte_count >= MAX_CHUNK_BYTES {
-                break;
-            } else if let Record::Frame(frame, _) = &mut entry.record {
-                frame.list_commitments().for_each(|digest| _ = missing.remove(&digest));
-                if missing.len() < missing_count {
-                    byte_count += state.config.update_padding.measure_frame(frame.get_body());
-                    frames.extend(frame.sign(state));
+        for log in &mut self.stripes {
+            let mut missing = BTreeSet::from_iter(
+                commitments.iter().filter(|digest| log.commitments.contains(digest)),
+            );
+            for entry in log.entries.iter_mut().rev() {
+                let missing_count = missing.len();
+                if missing_count == 0 || byte_count >= MAX_CHUNK_BYTES {
+                    break;
+                } else if let Record::Frame(frame, _) = &mut entry.record {
+                    frame.list_commitments().for_each(|digest| _ = missing.remove(&digest));
+                    if missing.len() < missing_count {
+                        byte_count += frame.count_bytes(state);
+                        frames.extend(frame.sign(state));
+                    }
                 }
             }
         }

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use quorumsync_types::{CUT_INTERVAL, CommitmentDigest, Cut, FeedBatch, UpdateDigest};
+use quorumsync_types::{CUT_INTERVAL, CommitmentDigest, Cut, CutEntry, FeedBatch, UpdateDigest};
 
 use super::{UpdateSet, update_set::HashedUpdate};
 use crate::{SyncConfig, UpdatePadding, tuning::TUNING};
@@ -77,6 +77,12 @@ impl FeedPool {
     /// Returns the number of updates in the batch of `commitment`, and the time of its arrival.
     pub(super) fn find_batch(&self, commitment: CommitmentDigest) -> Option<(usize, Duration)> {
         self.batches.get(&commitment).map(|batch| (batch.updates.len(), batch.received_at))
+    }
+
+    /// Lists the entries of `cut` that have updates, but no batch in the pool.
+    pub(super) fn list_absent<'a>(&self, cut: &'a Cut) -> impl Iterator<Item = &'a CutEntry> {
+        (cut.entries.iter())
+            .filter(|entry| entry.update_count > 0 && !self.batches.contains_key(&entry.digest))
     }
 
     pub fn count_updates(&self, cut: &Cut) -> usize {

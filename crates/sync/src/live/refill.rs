@@ -9,8 +9,8 @@ use std::{
 };
 
 use quorumsync_types::{
-    CheckpointNumber, CommitmentDigest, DataRequest, MAX_CHUNK_BYTES, Manifest, NodeId, Stripe,
-    SyncMessage,
+    CheckpointNumber, CommitmentDigest, CutEntry, DataRequest, MAX_CHUNK_BYTES, Manifest, NodeId,
+    Stripe, SyncMessage,
 };
 
 use super::{FeedPool, shares::FULL_LOAD};
@@ -25,6 +25,9 @@ use crate::{
 /// One stripe of one checkpoint.
 pub(super) type Part = (CheckpointNumber, Stripe);
 
+/// The batches of one checkpoint that are to be requested.
+pub(super) type Demand<'a> = (&'a Manifest, Vec<&'a CutEntry>);
+
 #[derive(Debug, Default)]
 struct Attempts {
     /// The peers that were asked and have not delivered.
@@ -38,17 +41,21 @@ struct Attempts {
 }
 
 #[derive(Debug)]
-struct Request {
-    part: Part,
-    commitments: Vec<CommitmentDigest>,
+pub(super) struct Request {
+    checkpoint: CheckpointNumber,
+    stripes: BTreeSet<Stripe>,
+    pub commitments: Vec<CommitmentDigest>,
     sent_at: Duration,
     is_withdrawn: bool,
 }
 
 impl Request {
+    fn list_parts(&self) -> impl Iterator<Item = Part> {
+        self.stripes.iter().map(|&stripe| (self.checkpoint, stripe))
+    }
+
     fn to_data_request(&self) -> DataRequest {
-        let ((checkpoint, stripe), commitments) = (self.part, self.commitments.clone());
-        DataRequest::Frames { checkpoint, stripe, commitments }
+        DataRequest::Frames { checkpoint: self.checkpoint, commitments: self.commitments.clone() }
     }
 }
 
@@ -83,53 +90,55 @@ impl Refills {
     pub fn withdraw_requests(
         &mut self,
         events: &mut Events,
-        is_needed: impl Fn(Part, &[CommitmentDigest]) -> bool,
+        is_needed: impl Fn(CheckpointNumber, &[CommitmentDigest]) -> bool,
     ) {
         for (&peer, request) in &mut self.requests {
-            if !request.is_withdrawn && !is_needed(request.part, &request.commitments) {
+            if !request.is_withdrawn && !is_needed(request.checkpoint, &request.commitments) {
                 request.is_withdrawn = true;
                 events.send_message(peer, SyncMessage::Withdrawal(request.to_data_request()));
             }
         }
     }
 
-    /// Returns the part that `peer` was asked for, if it is of checkpoint `number`.
+    /// Returns the request to `peer`, if it is for checkpoint `number`.
     pub fn take_request(
         &mut self,
         peer: NodeId,
         number: CheckpointNumber,
         now: Duration,
-    ) -> Option<(Part, Vec<CommitmentDigest>)> {
-        self.requests.get(&peer).filter(|request| request.part.0 == number)?;
-        let Request { part, commitments, sent_at, .. } = self.requests.remove(&peer)?;
+    ) -> Option<Request> {
+        self.requests.get(&peer).filter(|request| request.checkpoint == number)?;
+        let request = self.requests.remove(&peer)?;
         if peer.is_authority() {
-            self.latencies.insert(peer, now - sent_at);
+            self.latencies.insert(peer, now - request.sent_at);
         }
-        Some((part, commitments))
+        Some(request)
     }
 
-    /// A reply has a limited size, so the rest of the part may be requested from the same peer.
-    pub fn record_delivery(&mut self, part: Part) {
-        self.attempts.insert(part, Attempts { is_delivered: true, ..Attempts::default() });
+    /// A reply has a limited size, so after a delivery the same peer may be asked for the rest.
+    pub fn record_reply(&mut self, peer: NodeId, request: &Request, is_delivered: bool) {
+        for part in request.list_parts() {
+            if is_delivered {
+                self.attempts.insert(part, Attempts { is_delivered, ..Attempts::default() });
+            } else if let Some(attempts) = self.attempts.get_mut(&part) {
+                attempts.refusal_count += usize::from(peer.is_authority());
+                attempts.overdue_at = Duration::ZERO;
+            }
+        }
     }
 
     pub fn was_delivered(&self, part: Part) -> bool {
         self.attempts.get(&part).is_some_and(|attempts| attempts.is_delivered)
     }
 
-    pub fn record_refusal(&mut self, peer: NodeId, part: Part) {
-        if let Some(attempts) = self.attempts.get_mut(&part) {
-            attempts.refusal_count += usize::from(peer.is_authority());
-            attempts.overdue_at = Duration::ZERO;
-        }
-    }
-
-    /// Returns whether `peer` had a request. Its part may be requested from it again.
+    /// Returns whether `peer` had a request. Its parts may be requested from it again.
     pub fn cancel_request(&mut self, peer: NodeId) -> bool {
         let Some(request) = self.requests.remove(&peer) else { return false };
-        if let Some(attempts) = self.attempts.get_mut(&request.part) {
-            attempts.overdue_at = Duration::ZERO;
-            attempts.peers.retain(|&other| other != peer || !request.is_withdrawn);
+        for part in request.list_parts() {
+            if let Some(attempts) = self.attempts.get_mut(&part) {
+                attempts.overdue_at = Duration::ZERO;
+                attempts.peers.retain(|&other| other != peer || !request.is_withdrawn);
+            }
         }
         true
     }
@@ -195,16 +204,18 @@ impl Refills {
                 peer.tiebreaker,
             )
         })?;
-        Some(self.send_request(state, events, peer.id, (pool, manifest, stripe)))
+        let entries = pool.list_absent(&manifest.cut);
+        let entries = entries.filter(|entry| Stripe::from_owner(entry.owner) == stripe);
+        Some(self.send_request(state, events, peer.id, (manifest, entries.collect())))
     }
 
-    /// Gives each idle authority one of `parts`, in their order. A part
-    /// is requested again if it has taken much longer than that authority's last reply.
+    /// Gives each idle authority the oldest of the absent batches that `list_demands` returns. A batch is
+    /// requested again if it has taken much longer than that authority's last reply.
     pub fn request_from_authorities<'a>(
         &mut self,
         state: &State,
         events: &mut Events,
-        (pool, parts): (&FeedPool, impl Fn() -> Vec<(&'a Manifest, Stripe)>),
+        list_demands: impl Fn() -> Vec<Demand<'a>>,
     ) {
         let now = state.now();
         let idle = state
@@ -212,60 +223,64 @@ impl Refills {
             .filter(|peer| state.is_member(peer.id) && !self.requests.contains_key(&peer.id));
         let mut idle = Vec::from_iter(idle);
         idle.sort_by_key(|peer| (peer.count_failures(now), !peer.is_in_zone, peer.tiebreaker));
-        let parts = if idle.is_empty() { Vec::new() } else { parts() };
+        let demands = if idle.is_empty() { Vec::new() } else { list_demands() };
         for peer in idle {
             let timeout = self.latencies.get(&peer.id).map_or(TUNING.feed_timeout, |&latency| {
                 TUNING.timeout_factor * latency + TUNING.timeout_margin
             });
-            let is_available = |&&(manifest, stripe): &&(&Manifest, Stripe)| {
-                let part = (manifest.header.number, stripe);
-                self.attempts.get(&part).is_none_or(|attempts| !attempts.peers.contains(&peer.id))
-                    && self
-                        .requests
-                        .values()
-                        .all(|request| request.part != part || request.sent_at + timeout <= now)
-            };
-            if let Some(&(manifest, stripe)) = parts.iter().find(is_available) {
-                self.send_request(state, events, peer.id, (pool, manifest, stripe));
+            let timely = self.requests.values().filter(|request| now < request.sent_at + timeout);
+            let requested = BTreeSet::from_iter(timely.flat_map(|request| &request.commitments));
+            let demand = demands.iter().find_map(|&(manifest, ref entries)| {
+                let is_available = |entry: &&CutEntry| {
+                    let part = (manifest.header.number, Stripe::from_owner(entry.owner));
+                    !requested.contains(&entry.digest)
+                        && self
+                            .attempts
+                            .get(&part)
+                            .is_none_or(|attempts| !attempts.peers.contains(&peer.id))
+                };
+                let entries = Vec::from_iter(entries.iter().copied().filter(is_available));
+                (!entries.is_empty()).then_some((manifest, entries))
+            });
+            if let Some(demand) = demand {
+                self.send_request(state, events, peer.id, demand);
             }
         }
     }
 
-    /// Requests absent batches, up to the size of a chunk. Returns when that is overdue.
+    /// Requests the first of `entries`, up to the size of a chunk. Returns when that is overdue.
     fn send_request(
         &mut self,
         state: &State,
         events: &mut Events,
         peer: NodeId,
-        (pool, manifest, stripe): (&FeedPool, &Manifest, Stripe),
+        (manifest, mut entries): Demand,
     ) -> Duration {
-        let (now, checkpoint) = (state.now(), manifest.header.number);
-        let absent = (manifest.cut.entries.iter()).filter(|entry| {
-            Stripe::from_owner(entry.owner) == stripe && pool.find_batch(entry.digest).is_none()
-        });
         let update_bytes =
             manifest.count_chunk_bytes() / manifest.header.update_count.max(1) as usize;
         let mut byte_count = 0;
-        let commitments = absent.take(DataRequest::MAX_REFILLED_BATCHES).map_while(|entry| {
-            let is_first = byte_count == 0;
+        let fitting = entries.iter().take(DataRequest::MAX_REFILLED_BATCHES).take_while(|entry| {
             byte_count += entry.update_count as usize * update_bytes;
-            (is_first || byte_count <= MAX_CHUNK_BYTES).then_some(entry.digest)
+            byte_count <= MAX_CHUNK_BYTES
         });
+        entries.truncate(fitting.count().max(1));
         let request = Request {
-            part: (checkpoint, stripe),
-            commitments: commitments.collect(),
-            sent_at: now,
+            checkpoint: manifest.header.number,
+            stripes: entries.iter().map(|entry| Stripe::from_owner(entry.owner)).collect(),
+            commitments: entries.iter().map(|entry| entry.digest).collect(),
+            sent_at: state.now(),
             is_withdrawn: false,
         };
+        // The live lane may need its handshakes first.
+        let path_time = 4 * state.peers.estimate_reply_time(peer) + state.estimate_jitter();
+        let overdue_at = state.now() + TUNING.timeout_margin + path_time;
+        for part in request.list_parts() {
+            let attempts = self.attempts.entry(part).or_default();
+            attempts.peers.insert(peer);
+            attempts.overdue_at = overdue_at;
+        }
         events.send_message(peer, SyncMessage::Request(request.to_data_request()));
         self.requests.insert(peer, request);
-        let attempts = self.attempts.entry((checkpoint, stripe)).or_default();
-        attempts.peers.insert(peer);
-        // The live lane may need its handshakes first.
-        attempts.overdue_at = now
-            + TUNING.timeout_margin
-            + 4 * state.peers.estimate_reply_time(peer)
-            + state.estimate_jitter();
-        attempts.overdue_at
+        overdue_at
     }
 }

@@ -239,7 +239,6 @@ pub enum DataRequest {
     /// Asks for the feed frames that hold `commitments`, which `checkpoint` has ordered.
     Frames {
         checkpoint: CheckpointNumber,
-        stripe: Stripe,
         #[borsh(
             deserialize_with = "deserialize_bounded_vec::<{ DataRequest::MAX_REFILLED_BATCHES }, _>"
         )]

@@ -6,15 +6,11 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use quorumsync_types::{CheckpointNumber, Manifest, Stripe};
+use quorumsync_types::{CheckpointNumber, CutEntry, Stripe};
 
 use super::Feed;
 use crate::{
-    events::Events,
-    live::{FeedPool, score::Supply},
-    progress::is_recent,
-    state::State,
-    tuning::TUNING,
+    events::Events, live::FeedPool, progress::is_recent, state::State, tuning::TUNING,
     verification::CertifiedCheckpoint,
 };
 
@@ -30,7 +26,7 @@ impl Feed {
     ) {
         let (now, next) = (state.now(), self.admitted_through.next());
         let is_refilling = self.trial.decide(state);
-        self.refills.withdraw_requests(events, |(number, _), commitments| {
+        self.refills.withdraw_requests(events, |number, commitments| {
             (number == next || number > next && is_refilling)
                 && commitments.iter().any(|&digest| pool.find_batch(digest).is_none())
         });
@@ -40,28 +36,27 @@ impl Feed {
             return;
         }
         let is_stuck = self.admitted_at + TUNING.feed_timeout <= now;
-        let is_due = |&(manifest, stripe): &(&Manifest, Stripe)| {
-            let number = manifest.header.number;
+        let is_due = |number: CheckpointNumber, entry: &CutEntry| {
             // The parent may send the next few checkpoints before it hears that they were fetched.
-            let subscription = &self.subscriptions[stripe.index()];
+            let subscription = &self.subscriptions[Stripe::from_owner(entry.owner).index()];
             let is_in_flight = subscription.is_expecting(number)
                 && subscription
                     .parent
                     .as_ref()
                     .is_some_and(|parent| is_recent(parent.position.end, number));
-            (is_stuck && number == next || !is_in_flight)
-                && Supply::measure(pool, &manifest.cut, stripe).lacks_batch
+            is_stuck && number == next || !is_in_flight
         };
-        let list_parts = || {
+        let list_demands = || {
             let manifests = backlog.iter().map(|(checkpoint, _)| checkpoint.manifest());
-            let manifests = manifests.filter(|manifest| {
-                pool.count_updates(&manifest.cut) < manifest.header.update_count as usize
+            let demands = manifests.filter_map(|manifest| {
+                let (header, absent) = (&manifest.header, pool.list_absent(&manifest.cut));
+                let entries = Vec::from_iter(absent.filter(|entry| is_due(header.number, entry)));
+                let is_short = pool.count_updates(&manifest.cut) < header.update_count as usize;
+                (is_short && !entries.is_empty()).then_some((manifest, entries))
             });
-            let parts = manifests
-                .flat_map(|manifest| Stripe::list_all().map(move |stripe| (manifest, stripe)));
-            parts.filter(is_due).take(2 * state.config.eras.get_committee().size()).collect()
+            demands.take(2 * state.config.eras.get_committee().size()).collect()
         };
-        self.refills.request_from_authorities(state, events, (pool, list_parts));
+        self.refills.request_from_authorities(state, events, list_demands);
     }
 
     /// Notes that checkpoint `number` needs chunks. If refills had completed its batches, faulty authorities

@@ -1,6 +1,6 @@
 //! The receiving side of the feed: markers, frames and refills.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use quorumsync_types::{
     CheckpointNumber, FeedFrame, FeedRequest, IncidentKind, Lane, MAX_CHUNK_BYTES, NodeId, Signed,
@@ -157,38 +157,35 @@ impl Feed {
         (peer, number): (NodeId, CheckpointNumber),
         frames: Vec<Arc<Signed<FeedFrame>>>,
     ) -> bool {
-        let Some((part, requested)) = self.refills.take_request(peer, number, state.now()) else {
+        let Some(request) = self.refills.take_request(peer, number, state.now()) else {
             return false;
         };
-        let (mut commitments, mut byte_count) = (Vec::new(), 0);
+        let mut missing = BTreeSet::from_iter(request.commitments.iter().copied());
+        let mut byte_count = 0;
         for frame in frames {
-            let digests = Vec::from_iter(frame.body.batches.iter().map(|batch| batch.commitment));
-            let is_requested = digests
-                .iter()
-                .any(|digest| requested.contains(digest) && !commitments.contains(digest));
-            let Some(checked) =
+            let batches = frame.body.batches.iter().take(FeedRequest::MAX_HELD_COUNT);
+            let commitments = Vec::from_iter(batches.map(|batch| batch.commitment));
+            let is_requested =
+                frame.body.batches.iter().any(|batch| missing.contains(&batch.commitment));
+            let Some((stripe, digests)) =
                 is_requested.then(|| check_frame(state, events, peer, &frame)).flatten()
             else {
                 break;
             };
-            commitments.extend(digests);
+            frame.body.batches.iter().for_each(|batch| _ = missing.remove(&batch.commitment));
             byte_count += state.config.update_padding.measure_frame(&frame.body);
-            self.add_frame(state, events, pool, (peer, frame), checked);
+            self.add_frame(state, events, pool, (peer, frame), (stripe, digests));
+            if let Some(parent) = self.subscriptions[stripe.index()].get_parent_id() {
+                events.send_message(parent, SyncMessage::FeedHeld { stripe, commitments });
+            }
         }
         self.trial.record_refill(byte_count);
         // A peer must not keep this mirror asking by returning one small batch at a time.
-        if byte_count >= MAX_CHUNK_BYTES
-            || requested.iter().all(|digest| commitments.contains(digest))
-        {
-            self.refills.record_delivery(part);
-        } else {
-            self.refills.record_refusal(peer, part);
-        }
-        let subscription = &self.subscriptions[part.1.index()];
-        commitments.truncate(FeedRequest::MAX_HELD_COUNT);
-        if let Some(parent) = subscription.get_parent_id().filter(|_| !commitments.is_empty()) {
-            events.send_message(parent, SyncMessage::FeedHeld { stripe: part.1, commitments });
-        }
+        self.refills.record_reply(
+            peer,
+            &request,
+            missing.is_empty() || byte_count >= MAX_CHUNK_BYTES,
+        );
         true
     }
 

@@ -30,9 +30,10 @@ impl Feed {
         self.relay.collect_children(Duration::ZERO, false)
     }
 
-    /// Returns the children that acknowledge their markers.
+    /// Returns the children that acknowledge their markers, or else all: replies may be what stalls them.
     pub fn collect_active_children(&self, now: Duration) -> BTreeSet<NodeId> {
-        self.relay.collect_children(now, true)
+        let children = self.relay.collect_children(now, true);
+        if children.is_empty() { self.collect_children() } else { children }
     }
 
     /// Tells whether most children have recently been late.
@@ -145,10 +146,10 @@ impl Feed {
         state: &State,
         request: &DataRequest,
     ) -> Option<(usize, SyncMessage)> {
-        let &DataRequest::Frames { checkpoint, stripe, ref commitments } = request else {
+        let &DataRequest::Frames { checkpoint, ref commitments } = request else {
             return None;
         };
-        let frames = self.log.find_frames(state, stripe, commitments);
+        let frames = self.log.find_frames(state, commitments);
         let padding_bytes: usize = frames
             .iter()
             .map(|frame| state.config.update_padding.sum_over_frame(&frame.body))
