@@ -98,6 +98,39 @@ fn survivors_stay_current_when_a_quarter_of_the_mirrors_falls_silent() {
     );
 }
 
+/// With one owner, the feed is a single tree.
+#[test]
+fn mirrors_stay_current_when_one_stripe_carries_the_whole_ledger() {
+    let case = OverloadCase {
+        authority_count: 1,
+        affected_count: 0,
+        zone_count: 1,
+        live_mbit_s: LIVE_MBIT_S,
+        link_mbit_s: 3.0 * LIVE_MBIT_S,
+        ..OverloadCase::DEFAULT
+    };
+    let time_limit = Duration::from_secs(DURATION_S);
+    let plan = HerdPlan { time_limit, reads_per_second: 10.0, ..case.create_plan() };
+    assert_current(&run_honest_plan(&plan), 1..plan.hosts.len(), Duration::from_millis(500));
+}
+
+/// At 100,000 updates/s, the pool holds about a second of the feed.
+#[test]
+fn mirrors_that_return_at_the_peak_use_their_feed() {
+    let case = OverloadCase {
+        authority_count: 10,
+        affected_count: 6,
+        live_mbit_s: 409.6,
+        authority_link_mbit_s: 590.0,
+        authority_serve_mbit_s: 1000.0,
+        cpu_cores: 4.0,
+        duration_s: 15,
+        ..OverloadCase::DEFAULT
+    };
+    let figures = case.simulate();
+    assert!(figures.meets_time_target(1.5, 3.0), "{figures:?}");
+}
+
 /// At time 0, a quarter of the uplinks drop to half of the ledger's rate.
 static THIN_UPLINKS: LazyLock<Vec<ReplicaReport>> = LazyLock::new(|| {
     let mut plan = HerdPlan { time_limit: 2 * Duration::from_secs(DURATION_S), ..create_plan() };

@@ -85,6 +85,11 @@ impl FeedPool {
             .filter(|entry| entry.update_count > 0 && !self.batches.contains_key(&entry.digest))
     }
 
+    /// Tells whether further batches are about to evict the oldest.
+    pub(super) fn is_full(&self) -> bool {
+        self.byte_count > self.capacity / 8 * 7
+    }
+
     pub fn count_updates(&self, cut: &Cut) -> usize {
         let batches = cut.entries.iter().filter_map(|entry| self.batches.get(&entry.digest));
         batches.map(|batch| batch.updates.len()).sum()

@@ -46,7 +46,9 @@ impl Feed {
         (manifest, verified_at): (&Manifest, Duration),
     ) -> Option<Duration> {
         let (header, received_count) = (&manifest.header, pool.count_updates(&manifest.cut));
-        if received_count >= header.update_count as usize || state.is_authority() {
+        // A full pool would evict this checkpoint's batches while it waits, and then those of the next.
+        if received_count >= header.update_count as usize || state.is_authority() || pool.is_full()
+        {
             return None;
         } else if 2 * received_count < header.update_count as usize {
             self.link_use.record_mostly_late_checkpoint(state.now());
