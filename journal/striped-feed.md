@@ -11,12 +11,13 @@ on links that could carry 240,000.
 
 - **Stripes.** A commitment travels whole, in the stripe of its owner's index modulo 8. Any authority can root any stripe. Roots sign frames as before,
   and every mirror checks them on arrival, so a wrong frame is a proof at once.
-- **A log instead of queues.** Each node keeps 40 s of each stripe's frames, with a marker after each checkpoint. A child is a cursor in that log, and may be
+- **A log instead of queues.** Each node keeps 20 s of each stripe's frames, with a marker after each checkpoint. A child is a cursor in that log, and may be
   three markers and two round trips beyond its last acknowledgement. Flow control, replay by a new parent and recovery from a pause are all that one mechanism.
 - **No loops.** A node's rank is its last marker, then its nearness to the root, then its ID. A relay subscribes only to a higher rank.
   A fixed rank by hash would forbid a parent merely for its hash, and would need rosters.
 - **Shallow trees.** A mirror's ID gives it a home stripe, weighted by the stripes' shares of recent cuts. Home relays displace other children.
-- **Leaves.** A mirror that cannot be dialed makes no offers. One whose children acknowledge late offers less.
+  A mirror with a timely parent looks for a shallower one every 2 s, when a move costs next to nothing.
+- **Leaves.** A mirror that cannot be dialed makes no offers. One whose children acknowledge late measures its uplink by their rate.
 - **The deadline.** Frames that are missing 600 ms after their certificate are fetched from a mirror, then from an authority. Sketches and chunks follow as before.
 - **P4.** From a deficit of 3 s a mirror fetches frames from every authority beside its feed. It measures whether that helps, and pauses while the
   feed alone is as fast (`live/trial.rs`). If fetched frames do not yield their checkpoint, chunks take over.
@@ -24,11 +25,24 @@ on links that could carry 240,000.
 It deletes the feed's delay estimate, congestion state, download limit and narrow-link rules. `serve/live_delay.rs` and `serve/spare_uplink.rs` remain.
 Even so `sync/src/live` grows from 2,500 to 4,000 lines, and the whole crate by 1,300.
 
-## Measurements
+## On real processes
 
-All are **simulated**, one deterministic run each. No valid run of `scenarios/scale/peak-local.toml` exists: in the only attempt, an overloaded machine stalled the ledger itself.
+One run each.
 
-**Near the limit.** These are the plans in the patch's `harness/tests/harness/stripes.rs`: 10 authorities, 60 mirrors, links of `2.44 L`, 12 s.
+| case | tree | stripes |
+|---|---|---|
+| `ramp-105.toml` on 105 machines: `current` reads answered at 125,000 and 150,000 updates/s | 58%, 21% | 100%, 99.7% |
+| `peak-local.toml` on a quiet 32-core machine: reads answered | 8% at `c8a83d6` | 100%, before and after a quarter of the mirrors hangs |
+| the same: visibility p99, and the longest time behind | | 632 ms, 324 ms |
+
+`scenarios/cpu/live.toml` has no valid comparison yet. In the ramp, a mirror took 5.4 us per update with stripes, and 6.6 to 7.0 in the tree's runs,
+but other commits lie between them and the tree's mirrors fetched many chunks.
+
+## The first revision
+
+All are **simulated**, one deterministic run each.
+
+**Near the limit.** These are the plans in `harness/tests/harness/stripes.rs`: 10 authorities, 60 mirrors, links of `2.44 L`, 12 s.
 The feed forms during the run, and the tree's failures may partly stem from that. The tree is commit `5076ef4e`.
 
 | case | tree: failed reads | largest lag | stripes: failed reads | largest lag |
@@ -59,7 +73,7 @@ With stripes and no fault, authorities upload 0.46 to 0.68 `L`. The median mirro
 
 Duplicate bytes mostly rise: from 1.4% to 3.6% with seed 283, and from 7.7% to 15.6% with seed 182.
 
-## What lost
+### What lost then
 
 | attempt | result |
 |---|---|
@@ -72,35 +86,80 @@ Duplicate bytes mostly rise: from 1.4% to 3.6% with seed 283, and from 7.7% to 1
 | A congested authority keeps a load of `L` | Its minimum rate starves its children. Shedding to `L / 2` helped. |
 | A relay with a timely feed sheds a quarter of its late children at once | Thin uplinks: 964 failed reads instead of 1,112. Seed 4 got worse. |
 
-## Failing tests
+## From the first revision to the merge
 
-1. **`overload::fixed_seeds_of_the_sweep_end_with_every_mirror_current_and_no_penalty`**, seed 4: two mirrors never stay current.
-   On links of `1.55 L` each hop takes 130 ms, since the simulator sends only five batches per checkpoint. At depths of 4 to 6, frames arrive 500 to 900 ms late,
-   which is past the deadline. The fetches and parent changes that follow take the four authorities' minimum rate, which delays the roots' frames further.
-   Without the fetches at a deficit, an earlier revision took 45 and 58 s, but P4 needs them. No setting of the thresholds passed reliably.
-   Try smaller batches in the simulator, to see how much is an artifact, and then a bound on depth.
-2. **`overload::authorities_keep_to_a_budget_of_a_few_replies_per_second`**: authorities use 45% of the budget, where the test requires 95 to 105%.
-   Probably the log replays the pause of 30 s, so that little is requested. But with a pause of 70 s they serve **123%**. The likely cause is that a `Frames` reply
-   has about 1 MiB, and up to 4, while the scheduler and its token bucket assume 256 KiB.
-3. **`herd::all_mirrors_catch_up_from_few_authorities`**: the last mirror takes 24.0 s, against a limit of 22.2 and a median of 21.6.
-   All mirrors subscribe at once when their gap closes, the trees take 1.3 s to form, and six mirrors relapse meanwhile. Try subscribing earlier.
-4. **`stripes::mirrors_with_thin_uplinks_delay_nobody`**, which is new. A thin relay starts with an offer of `L`, and its children need about 7 s to leave.
-   Try starting with a small offer that grows while acknowledgements are timely.
+Four tests failed. All figures below are simulated. "Seed 4" is the sweep's burst on links of `1.55 L`, as seconds until the median and the last
+mirror are current; the tree took 42 and 55. "Thin" is the share of failed reads in the 12 s after a quarter of the uplinks drop to `L / 2`.
+**These cases are chaotic.** One unrelated message moves seed 4 between 30 s and never, so a single run shows nothing. Most rows are of three or four seeds.
 
-The other tests of `simulator`, `harness`, `sync`, `node`, `authority`, `transport`, `wire`, `types` and the command line passed, on commits up to `042e8a9c`.
-The patch was rebased since. Only the first half of `make test-docs` was run, without a failure. The planted bugs and `make attacks` were not run.
+| change | result |
+|---|---|
+| `Frames` replies of one chunk instead of 1 to 4 MiB, and a log of 20 s instead of 40 | The authorities' budget is used to 103% instead of 45%. The 123% after a pause of 70 s was no fault of the feed: the tree shows it too. |
+| Subscribing at a lag of 60 checkpoints instead of 20 | No relapses in the herd of 30, instead of 2 to 12. |
+| Halving the load of a relay whose children are late | Seed 4: 28 and 43 s, probably by luck. Thin: 6% instead of 16%. |
+| The same with a threshold of 150 ms instead of 250 | Thin: 50 to 60%. One frame to ten children takes 170 ms on a healthy link, so everybody shed. **Delay does not show a lack of capacity.** |
+| Measuring the rate of late acknowledgements, and shedding only what exceeds it | Thin: 4%. Kept. A thin relay is found after 0.6 to 1 s. |
+| The same without requiring the relay's own feed to be timely | Seed 4 never recovers on half of the seeds. In a burst the children's downlinks are the limit, and healthy relays became leaves. |
+| A congested authority keeps `0.8 L` instead of `0.56 L`, and its only child of a stripe | Seed 4: 33 to 46 and 42 to 51 s, instead of 33 to 46 and 48 to 71. Such a child could only move to the next root. Kept. |
+| Probing a measured limit again after 2 s | Thin relays were overloaded again every few seconds: 5% of the reads failed for good. |
+| After 60 s | None failed. But after a slow link had recovered, seed 229 took 44 s instead of 2, for lack of slots. |
+| Offering the measured load for 60 s, but accepting more as a last resort after 2 s | Both are well: kept. With a second seed, thin uplinks still fail 3% of the reads in seconds 12 to 24. |
+| No retry budget for moves and refills | Seed 4 never recovers, with 10 to 15% duplicates. Thin does not gain. |
+| Charging the budget with actual duplicates; refilling four checkpoints at once | No gain. Dropped. |
+| Loading mirrors up to `2 L` before authorities | Thin: 1 to 22%, by seed. Dropped. |
+| Moving to another zone's root after a failure of the own one | In an overload the zones swapped roots, over paths that could hardly carry a stripe. Removed. |
+| No feed during a snapshot, and no wait for a parent with over 1 s of slow start left | A start at 600 ms: 13.9 s and 1% duplicates, instead of 15.7 s and 14%. At 500 ms it costs 1 s. |
+| Polling a silent parent every 2 s once it has answered, instead of every 300 ms | With an audit rule of the same commit, a catch-up at 16 kB/s ends in time again. |
 
-The patch changes these tests:
+Wrong guesses:
+
+- That the simulator's five large batches per checkpoint caused the failures. With twenty, thin failed 9 to 13% and seed 4 took 68 and 85 s.
+- That the herd of 30 was late because of the feed. Its last mirror takes 20.5 to 24.2 s with the tree, over five seeds, and the test's limit is 22.2.
+  An authority without children now allows 80 ms of delay instead of 40. With that the test's seed takes 20.9 s instead of 24.5, but four seeds still span 20.9 to 24.4.
+
+A sudden loss of uplink capacity still fails reads, mostly on the thin mirrors themselves. Three markers of frames are in their send queues by then,
+which takes them 2 s to send and delays their own requests. A limit on all unacknowledged frames would prevent that, but needs an acknowledgement for each frame.
+
+## Tests that changed
 
 - The herd's chain rotates its commitments among the authorities. With one owner it would use one stripe.
 - `failover` and `missing_feed` look at all parents. `peer_delays` falsifies markers' numbers, since they have no times any more.
 - `frame_is_replayed_once…` first runs 40 checkpoints of load, so that the stripes have shares.
 - The unit test of `replay.rs` goes with that file, and the scheduler's `idle_ledger…` is rewritten.
+- `mirrors_with_thin_uplinks_delay_nobody` of the first revision is now the expected failure `sudden_loss_of_uplink_capacity_delays_nobody`.
+  `thin_uplinks_delay_nobody_once_the_feed_has_adapted` applies its limits to seconds 12 to 24.
+
+## After the merge
+
+| fault | cause | result, simulated |
+|---|---|---|
+| After a burst on an authority uplink of `2.5 L`, mirrors took 10, 45 and 56 s on three seeds. | A root measured its delay only to children that were not stalled. Once its replies had stalled all, it measured other authorities, saw no delay, and went on. | Stalled children count if there are no others. With the next row's change: 8 s on each seed. Seed 4: 27 and 39 s. |
+| P4's term "q chunks per round trip" was up to eight times weaker. | A request named one stripe of one checkpoint. | Requests during a deficit take the oldest absent batches of any stripe, up to a chunk's size. |
+| In `peak-105.toml`, returning mirrors received `2 L` for 40 s and stayed 7 s behind. They completed no checkpoint from their feed. | Inferred from the counters: the oldest checkpoint had lost some batches to eviction, and waited for their refill until it had lost all. By then so had the next. | Nothing waits while the pool is full. The last of six mirrors that return at 100,000 updates/s takes 13.6, 14.1 and 16.6 s instead of 18.0, 21.2 and 24.1; floors of 6.9, 6.9 and 10.4. Not yet run on separate machines. |
+| The same | A guess: the feed starts while the reorder window blocks admission. | Delaying the start changed nothing. Dropped. |
+
+## Removing mechanisms
+
+Each was switched off alone, and the simulated overload, herd, stripe, failover and sync tests were run. That takes about 1,100 CPU seconds for each, so only five of
+about thirty were done, and without a run of the unchanged code on that commit. The tests are chaotic, so one or two failures prove little.
+
+| without | failing tests |
+|---|---|
+| the tier of busy authorities | 9 |
+| the allowance for a child's slow start | 2: a silent quarter, slots taken |
+| longer waits at greater depths | 2: a silent quarter, thin uplinks |
+| refills beside a working parent | 1: slots taken |
+| preferring an authority to a deep mirror | 1: the count of the authorities' bytes |
+
+None was removed for that. The removals so far are the doubled horizon of a replaying mirror, the change of zone after a root's failure, and the dependence of
+the subscription's start on the deficit.
 
 ## What remains
 
-- The failing tests, and the suites that were not run.
-- `peak-local.toml` against the tree on a quiet machine, with the CPU time per update.
-- `docs/sync.md` omits three rules: a lagging relay keeps its children, a fetch beside a working parent asks authorities later, and a replaying mirror keeps twice the manifests.
-  The README's known issues still describe the tree.
-- Size. `search.rs`, `refill.rs` and `trial.rs` grew with each overload test, and each rule should be tried without the others.
+- **Size.** `sync/src/live` has 4,000 lines, and the crate has more settings than with the tree. Likely candidates: `trial.rs`, `link_use.rs`, `late.rs`, the delay score
+  and the frozen relay. Several of them were tuned while the stalled-children fault existed. Judge each by the mean over several seeds, not by the tests.
+- **Thin uplinks.** On one of two seeds, up to 15% of the reads still fail 12 to 24 s after the drop, with lags of up to 12 s. That is untraced.
+  A thin mirror's delayed polls raise its estimate of jitter, and so all of its deadlines.
+- **Returning at the peak** takes 1.3 to 2 times the floor, with 11 to 14% duplicates. A child that withheld its acknowledgements while its pool is full would waste nothing.
+- **CPU.** Each update is hashed alone and again in its chunk, and each frame's signature is checked. A mirror needs the first only in stripes that it relays, or after a wrong guess.
+- **A subscription scans its stripe's log,** about 500 entries with an honest root. The ingress limit allows a peer 80 a second. No test bounds that cost.
