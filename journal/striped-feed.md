@@ -34,6 +34,7 @@ One run each.
 | `ramp-105.toml` on 105 machines: `current` reads answered at 125,000 and 150,000 updates/s | 58%, 21% | 100%, 99.7% |
 | `peak-local.toml` on a quiet 32-core machine: reads answered | 8% at `c8a83d6` | 100%, before and after a quarter of the mirrors hangs |
 | the same: visibility p99, and the longest time behind | | 632 ms, 324 ms |
+| 12 mirrors, 9 with uplinks of `0.8 L` from their start, on a busy machine | reads failed at `c8a83d6` | 0 of 2,175 failed; p99 134 ms |
 
 `scenarios/cpu/live.toml` has no valid comparison yet. In the ramp, a mirror took 5.4 us per update with stripes, and 6.6 to 7.0 in the tree's runs,
 but other commits lie between them and the tree's mirrors fetched many chunks.
