@@ -33,18 +33,32 @@ Two waits remained. A commit that started before the flusher wrote the snapshot 
 because the snapshot's view needed that run's postings in memory. With a snapshot every 1.6 GB, that is the likely cause of the two slow catch-ups above, whose CPU time had hardly risen.
 Runs are sorted by account, so the snapshot now reads the range of each part from the later runs. Keeping their postings in memory would have cost 19 MB a run, and a scan of all of them for each part.
 
-`scripts/measure_snapshot_stall.py scenarios/cpu/large-state.toml` ran once on the second build: four authorities and two mirrors at 60,000 updates/s, on one disk.
+`scripts/measure_snapshot_stall.py scenarios/cpu/large-state.toml` runs four authorities and two mirrors at 60,000 updates/s, on one disk. It ran once on each build. The ranges span the six nodes.
 
-| Delay from a checkpoint's timestamp until it is stored, ms | Median | Worst |
+| Delay from a checkpoint's timestamp until it is stored, ms | Around the snapshot: median | Worst | Otherwise: median | Worst |
+|---|---|---|---|---|
+| Second build | 208 to 254 | 401 to 451 | 117 to 145 | 520 to 561 |
+| `57d786e9`, with paced snapshots | 107 to 139 | 192 to 222 | 107 to 138 | 498 to 567 |
+
+In the first run no commit waited for a lock, yet the median rose by 100 ms: six nodes wrote 4.8 GB at once, and the fsyncs of each checkpoint probably queued behind that. Near the head the flusher now sleeps
+for four times as long as each part took. The worst checkpoint around a snapshot is then 62 to 114 ms later than the usual median: five nodes meet the target, and **one misses it by 14 ms**.
+The worst checkpoint of each run was elsewhere, and was not traced.
+
+## Second measurement
+
+The same catch-up with 100 million accounts, on another such machine.
+
+| | `ba1bccce` | `57d786e9` |
 |---|---|---|
-| The 17 checkpoints around the snapshot | 208 to 254 | 401 to 451 |
-| The 191 others | 117 to 145 | 520 to 561 |
+| Catch-up, s | 8.9, 9.4, 13.2 | 7.9, 10.6, 11.9 |
+| Replica CPU time, us per update | 1.43, 1.30, 1.40 | 1.53, 1.56, 1.66 |
+| Restart, s | 7.0, 7.0, 6.8 | 1.4, 1.5, 1.6 |
 
-The worst checkpoint was not at the snapshot, and was not traced. But the median rose by about 100 ms and the worst of those by 300 ms over the usual median, so **this run does not show the target**.
-Six nodes wrote 4.8 GB to one disk at once, and each of the fsyncs that a checkpoint needs queued behind that. A run with a disk for each node is missing.
+All three runs reach 1 million updates/s, the last barely. Both builds slowed from round to round, so this shows no change of the rate. The CPU time rose by 11%, probably for the one snapshot that the old build did not reach.
 
 ## What is left
 
 - Pruning, an index rebuild and a skip ahead still wait for a running snapshot.
 - A commit far behind hashes and copies all 800 MB, now on all cores.
+- The restart had no live load. With one, the first checkpoint also waits for the second copy of the balances.
 - A column that outgrows its spare sixteenth is reallocated within a checkpoint.

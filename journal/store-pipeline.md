@@ -105,6 +105,7 @@ Not built: commits every 6 s on a slow machine, which would save 2% of its CPU t
 
 **A limit of 1 GiB.** Under `prlimit --data=1073741824`, with 10 million accounts, a lone mirror caught up 6 million updates with a peak of 319 MiB. Four mirrors that traded 2 million on 1 Gbit/s
 links peaked at 439 to 455 MiB, and at 907 to 928 without the limit, keys included. That limit counts no socket buffer or page cache. No run was under a control group.
+At 100,000 updates/s on separate machines, three of 60 mirrors peaked at 1.6 to 1.9 GiB, which **misses** 1.5 GiB. All three had just returned and kept relapsing, and their disks kept pace. The cause was not traced.
 
 **Fewer bytes on the wire: nothing cheap is left.** Of 450.4 bytes per update, 442.5 are memo, signature and nonce. Sorting payers within a millisecond would save 3 bits, and entropy coding of
 both accounts about 2 bytes on this load, or 0.4%. Mapping the keys removes the larger loss, which was 5% of the first 4.6 s.
