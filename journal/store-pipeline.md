@@ -103,6 +103,17 @@ with pruning and repairs. If a read fails, the next step repeats its range in th
 
 Not built: commits every 6 s on a slow machine, which would save 2% of its CPU time. The health check calls 5 s without a commit a stall.
 
+**CPU time per update: both targets are missed, and this pass shows no gain.** `scripts/measure_mirror_cpu.py` alternated `c8a83d6` with `47f3b487`, which also has the striped feed and the new scheduler,
+on the same machine at a load average of 81 to 203. The figures are the median mirror's us per update in two rounds.
+
+| | `c8a83d6` | `47f3b487` | Ratio | Target |
+|---|---|---|---|---|
+| Live | 10.05, 10.59 | 6.75, 6.88 | 0.66 | 0.4 |
+| Herd | 3.49, 3.45 | 4.75, 3.35 | **1.17** | 0.5 |
+
+An earlier pair on a quiet machine had 0.59 for both. In the herd's runs one mirror spent 2.3 and 3.4 us in the kernel, against 1.6 and 2.2. That scenario has only a million updates, and a mirror touches about 300 MiB more than at `c8a83d6`,
+mostly for the chunks that it serves. At [4 s per gigabyte](start.md) that would be 1.2 us per update here, and 0.1 with the full backlog. These runs were not profiled. A quiet rerun, and one with a smaller cache, are missing.
+
 **A limit of 1 GiB.** Under `prlimit --data=1073741824`, with 10 million accounts, a lone mirror caught up 6 million updates with a peak of 319 MiB. Four mirrors that traded 2 million on 1 Gbit/s
 links peaked at 439 to 455 MiB, and at 907 to 928 without the limit, keys included. That limit counts no socket buffer or page cache. No run was under a control group.
 At 100,000 updates/s on separate machines, three of 60 mirrors peaked at 1.6 to 1.9 GiB, which **misses** 1.5 GiB. All three had just returned and kept relapsing, and their disks kept pace. The cause was not traced.
