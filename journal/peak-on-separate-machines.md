@@ -49,6 +49,31 @@ The 13 authorities' return did more harm than their absence. While they caught u
 
 Half of the authorities ran with jemalloc's `oversize_threshold:0`, which keeps large freed buffers. Their machines used 3.64 cores against 3.61, so it was not adopted.
 
-## Stripes
+## Stripes, at 57d786e9
 
 **The question** is the same, now with a build that contains them, and with the same scenarios and kinds of machines.
+
+| offered updates/s | 20,000 | 60,000 | 100,000 | 125,000 | 150,000 | 190,000 |
+|---|---|---|---|---|---|---|
+| saved/s | 19,700 | 60,400 | 100,600 | 127,800 | 141,400 | 145,900 |
+| `current` reads answered | 100% | 100% | **100%** | **100%** | **99.7%** | 100% |
+| visibility p99, s | 0.77 | 0.91 | 1.57 | | | |
+| an update's time on the median authority, ms: median, p99 | 434, 605 | 465, 676 | 544, 846 | 651, 1,065 | 919, 2,253 | 1,159, 2,259 |
+
+**The feed is no longer the limit; the committee is.** The mean mirror used 5.4 us per update against the tree's 7.0, sent 235 Mbit/s against 302, and received 88.8% of the updates' bytes against 102%.
+The highest rate that counts is 125,000, since 150,000 was saved only to 94%. Beyond it, goodput held at 146,000 and mirrors stayed current.
+
+Alone, the committee had saved 150,000 to 169,000. Now its uplinks also carry the stripes' roots, 29% of the mirrors' bytes. Once an update takes about a second, clients send it again: by 95 s
+the median authority had committed 217,000 updates and recognized 119,000 duplicates, each after its signature check. Which of these costs the 15% was not measured.
+
+| `peak-105.toml` | tree | stripes | target |
+|---|---|---|---|
+| after the jump to 100,000/s: `current` reads | 99.06% | **100%** | 99.9% |
+| visibility p99 then | 1.67 s | 1.66 s | 1 s |
+| survivors after the faults: `current` reads | 78% | 99.27% | 99.9% |
+| their longest time behind | 25 s | 4.2 s | 1 s |
+| 15 mirrors that were down for 10 s, half and last: 99% of the bytes | 16.9, 38.5 s | 7.0, 9.3 s | |
+| their first `current` answer | 17.9 s, never | 8.1, **47.9 s** | 10 s |
+| saved/s from 5 s after 13 authorities were paused | 88,700 | 91,200 | 99,000 |
+
+Several returning mirrors stayed behind for 40 s while they received twice the ledger's rate: they took no checkpoint from their feed, and fetched each again as chunks. [striped-feed.md](striped-feed.md) follows that up.
