@@ -52,7 +52,7 @@ test-docs: export PATH := $(abspath $(VENV)/bin):$(abspath target/debug):$(PATH)
 test-docs: install-python build-tests
 	$(VENV)/bin/ruff check
 	$(VENV)/bin/ruff format --check
-	$(VENV)/bin/mypy --strict crates/python/python examples tests
+	$(VENV)/bin/mypy --strict crates/python/python examples scripts tests
 	$(VENV)/bin/stubtest quorumsync._native
 	$(VENV)/bin/pytest tests
 

@@ -74,7 +74,8 @@ def main() -> None:
     if not snapshot_times_s:
         sys.exit("no node wrote a snapshot, so there is no figure")
     for name, record in zip(names, records, strict=True):
-        during, outside = [], []
+        during: list[int] = []
+        outside: list[int] = []
         for time_s, delay_ms in record.delays:
             is_during = any(-1 <= time_s - snapshot_s <= 2 for snapshot_s in snapshot_times_s)
             (during if is_during else outside).append(delay_ms)
