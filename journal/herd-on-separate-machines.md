@@ -102,7 +102,7 @@ Whether the tunnel or the scheduler held it there is not known: nothing measured
 likely cause is the feed tree below dripping parents. Authorities sent 0.23% of the first return's bytes, and 3.0% crossed zones, so the simulator's rise did not appear.
 The busiest authority sent 308 Mbit/s before the return, against 203 in the first run; that was not traced.
 
-## What stands between this and the limit
+## What stood between these runs and the limit
 
 | cost | size | next step |
 |---|---|---|
@@ -113,8 +113,67 @@ The busiest authority sent 308 Mbit/s before the return, against 203 in the firs
 
 A profile of a live mirror at 45eb157f is flat: hashing takes 12%, first touches of memory in the kernel 6%, `memmove` 5%, copies to user space 4%, and no other function over 5%.
 
-## Full size
+## Full size, at 47f3b487
 
 **The question.** Does the result of 100 hold for 300, where the herd must share each import among three times as many mirrors, and 600 mirrors hang on stripes and on relayed freshness proofs?
 And are the last mirrors at the limit of their machines? The product's number is defined at this size, so nothing smaller answers it: `scenarios/scale/herd-600.toml` on 492 machines with 1,376 cores.
 To find a slow machine's limit, each of the herd's machines also receives from four others with `iperf3`, before and after the return, while its stolen time is sampled.
+
+The method is the one above, with 150 machines of survivors, 300 for the herd, and ten libtorrent seeds for 290 downloaders. No promise was violated in 1,611,731 answers, and the seven authorities that sent wrong bytes were proven faulty.
+**The limit** is again 53.6 s in whole updates, and 46.7 s with the encoding. [herd-of-300.csv](herd-of-300.csv) has every machine's time, and `scripts/plot_herd.py` draws it.
+
+| seconds after the restart | half | 90% | last | long tail |
+|---|---|---|---|---|
+| first update received | 1.6 | 2.0 | 2.8 | 0.7 |
+| 99% of the bytes | 52.0 | 52.5 | 153 | 101 |
+| first `current` answer | 53.0 | 53.5 | 156 | 103 |
+| **stays `current`** | **53.0** | **53.5** | **over 157**, when the load ended | over 103 |
+| libtorrent, first and second run | 67.0, 66.9 | 80.6, 79.2 | 101, 112 | 21, 32 |
+| c8a83d6, on other machines | 70 | 96 | over 122 | over 26 |
+| target | 53 | 56 | 60 | |
+
+The median was 53.001 s, which the scenario counts as a miss. 285 mirrors were current within 54 s and 293 within 60 s; libtorrent had 90 and 107 of 290 within 60 s. **Our last is far behind libtorrent's last.**
+
+| the mean mirror, up to the 90% | |
+|---|---|
+| link | receiving 89% of the time at full rate, sending 85%; 89.0% of the updates' bytes crossed it |
+| computing | 0.60 cores, or 2.42 us per update; 2.03 of 3 cores with the tunnel and the harness; the host stole 0.22 |
+| disk | 16% busy; a thread waited for it 13% of the time |
+| waiting | some task waited for a core 57% of the time; all threads slept 25% of the time |
+
+Authorities sent 0.08% of the herd's bytes, and 4.4% crossed zones. The busiest authority sent 1.06 times as much as before. The largest mirror had 1,127 MiB resident. There were 8 relapses.
+
+**Why the last were last.** `iperf3` received for 8 s from four senders, about 80 and 50 s before the return and 170 s after it. A machine's limit here is the floor at the mean of those rates, times 1.15, plus 2 s.
+
+| stays `current`, s | first answer, s | cores stolen | Mbit/s received | `iperf3`, Mbit/s (cores stolen then) | that limit, s | libtorrent there, s (cores stolen then) |
+|---|---|---|---|---|---|---|
+| 60.9, 61.2, 61.9 | the same | 0.75 to 0.80 | 778 to 790 | 986 to 1,003 (0 to 0.73) | 64 | 54 to 69 (under 0.2) |
+| 61.1 | the same | 0.97 | 786 | 954, 457, 901 (0.6 to 1.7) | 84 | 79, 54 (0.1) |
+| 82.8 | 53.1 | 0.17 | | 996 to 1,000 | 64, **missed** by a relapse | 58, 68 (0.1) |
+| 142 | 91.9 | 1.51 | 381 | 728, 545, 902 (1.3 to 1.5) | 90, **missed** | 81, 105 (0, 0.45) |
+| over 157 | 156 | 1.55 | 352 | 374, 636, 886 (1.4 to 1.5) | 105, **missed** | 63, 85 (0.33, 1.0) |
+
+We had guessed that the shaper loses link time in proportion to the stolen time, so that no program could do better. `iperf3` refutes that. Medians over all of the herd's machines:
+
+| cores stolen of 3 | 0 | 0.4 | 0.8 | 1.0 | 1.2 | 1.4 | 1.6 | 1.8 |
+|---|---|---|---|---|---|---|---|---|
+| `iperf3`, Mbit/s (samples of 8 s) | 999 (703) | 998 (50) | 991 (21) | 926 (6) | 912 (5) | 636 (5) | 886 (3) | |
+| a mirror, Mbit/s (samples of 1 s) | 955 (4,629) | 950 (2,745) | 911 (151) | 856 (92) | 717 (77) | 514 (82) | 379 (123) | 292 (26) |
+| its cores | 0.48 | 0.68 | 0.57 | 0.52 | 0.49 | 0.42 | 0.37 | 0.36 |
+
+Up to one stolen core a mirror is within a tenth of `iperf3`. Beyond that it gets about half to four fifths. It uploads nothing then, but still takes 0.37 cores at 40% of the rate, from a machine that has about one in all.
+Whether that CPU time, its many connections or its request timeouts cost the rest is not known.
+
+**Survivors missed their target:** they answered 98.7% of `current` reads during the return, and the worst 90.5%. Before it they answered 99.86%. At 35 to 38 s after the restart, up to 178 of the 300 were behind at once, and some logged that
+peers delivered too slowly. No authority logged anything then, and no gap between checkpoints exceeded 0.63 s. The cause is not traced. A survivor used 0.25 cores, or 12 us per update, and on their machines some task waited for a core 62% of the time.
+The herd of 100 on the tree had 100%, so the stripes at this size are a suspect.
+
+### What stands between this and the limit
+
+| cost | size | next step |
+|---|---|---|
+| two machines that lose half of their cores | 39 and 103 s until their first answer | Reproduce it with a lagging mirror on under one core; cut its fixed CPU time, and try few long requests to few sources. |
+| relapses | one read that fails restarts a mirror's time | Trace them, with the survivors' failures. |
+| the start | 2.5 s: 4, 316, 590, 711, 824 and 896 Mbit/s in the first six seconds | Find what limits the first imports. |
+| the plateau | 2.3 s, at 950 to 955 Mbit/s | The herd's uplinks are as full as its downlinks. |
+| the end | 1.4 s: 507 and 122 Mbit/s in the last two seconds | It did not shrink. |

@@ -370,3 +370,30 @@ The simulation leaves out probes and CPU time, so these limits are calculated fr
 | mirrors that the authorities alone can bring back, at most ([fewer are guaranteed](../docs/sync.md#time-to-catch-up)) | 16 | 40 | a larger `sync.serve_mbit_s` |
 
 The first three grow with the product of the two counts, so they are likely to bind first.
+
+## A herd of 300 at a quarter of the rates
+
+`scenarios/restart-herd-full.toml` and `commitment-replay-full.toml` ran as one scenario on 240 virtual machines, with
+**rates and links scaled to a quarter**: 5,000 updates/s and 250 Mbit/s per node. 300 of 600 mirrors returned after
+10 minutes, with a floor of 53.6 s, while 13 of 40 authorities replayed commitments, dripped and served wrong bytes. All
+1,365,446 answers were right, and all 13 were proven faulty. In one run at 20,000 updates/s, with only the
+herd's links capped at 1 Gbit/s, the slowest took 85.3 s, which **misses** the target. Both runs used peer protocol
+version 1. At commit c8a83d6, the slowest of 300 took [over 122 s](where-the-time-goes.md).
+
+| At a quarter of the rates | Measured | Target |
+|---|---|---|
+| Slowest of the 300 | 71.8 s, or 1.29 x floor + 2 s | 69 s, **missed** by 5 mirrors |
+| Slowdown against silent attackers | 7% | 5%, **missed** |
+| Bytes from authorities; from other zones | 0.5%; 4.2% | 5%; 10% |
+| Survivors' queries answered as current | 100% | 99.9% |
+| Survivors' visibility p99, against 0.68 s before | 1.25 x | 1.5 x |
+| Busiest authority's egress, against 85 Mbit/s before | 1.19 x | 1.5 x |
+
+## The peak with mirrors on the authorities' machines
+
+In `reads-then-peak.toml` the committee peaks at **100,500 updates/s**, limited by CPU. Beyond that clients get 429.
+**The mirrors, which share its machines, do not stay current at such rates**: they answer 94% of `current` reads at
+60,000 updates/s, and 27% at the peak.
+
+`combined-then-failures.toml` triples the load to 60,000 updates/s, then kills a quarter of the mirrors and a zone's 13
+authorities. Surviving mirrors were `behind` for up to 3.0 s, which **misses** the target of 2 s.
