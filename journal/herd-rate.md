@@ -99,3 +99,19 @@ where attackers hold the first window and fill the authorities' uplinks, and the
   a second of it, or to one chunk's size, and the seed keeps to 105%. It still downloads 11.8% twice.
 - **Sweep seed 1186** ends with 16 of 24 mirrors behind. Its links have 1.45 times the ledger's rate and lose 1% of their packets. We did not trace it.
 - **A mirror with a slow disk** took 57% of its bytes from authorities at one commit with the feed tree. With stripes, 24 seeds took 0.2 to 1.2%. The cause was not found.
+
+## Which mechanisms the tests need
+
+We switched off one at a time, and ran the unit tests of `sync` and the simulator's `sync` tests, apart from the random ones and the 13 faulty sources. All but the first row also ran the overload tests that are no sweep seeds.
+
+| without | failed tests |
+|---|---|
+| the exclusion of slow remote sources | one unit test; the simulator's tests did not finish in the time given |
+| probes of a link that seems full | three in `slow_links` |
+| one chunk for each of many slow sources | one in `remote_sources` |
+| treating seeds as scarce after a deficit | none |
+| the second hedge of the first window | none |
+| avoiding a window's source whose set-up is long | none |
+| the uplink's peak in the boost | none |
+
+We removed none of the last four. The herd tests, the sweep and `bench herd` did not run without them, and each was added for a measured case. `Tuning` has 65 fields, against a target of 28.
