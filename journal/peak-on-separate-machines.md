@@ -77,3 +77,8 @@ the median authority had committed 217,000 updates and recognized 119,000 duplic
 | saved/s from 5 s after 13 authorities were paused | 88,700 | 91,200 | 99,000 |
 
 Several returning mirrors stayed behind for 40 s while they received twice the ledger's rate: they took no checkpoint from their feed, and fetched each again as chunks. [striped-feed.md](striped-feed.md) follows that up.
+
+## After the fix for returning mirrors, and a change of the committee
+
+**The questions.** Does the fix end the 40 s of relapse in `peak-105.toml`? Its cause was inferred from counters, and the simulator shows only a milder form. And does a handover of 13 of 40 authorities
+pause for at most 2 s at 20,000 updates/s? On one overloaded machine that run failed, as did its control without a handover. `scenarios/scale/committee-change-105.toml` uses the same 105 machines.
