@@ -78,7 +78,21 @@ the median authority had committed 217,000 updates and recognized 119,000 duplic
 
 Several returning mirrors stayed behind for 40 s while they received twice the ledger's rate: they took no checkpoint from their feed, and fetched each again as chunks. [striped-feed.md](striped-feed.md) follows that up.
 
-## After the fix for returning mirrors, and a change of the committee
+## After the fix for returning mirrors, and a change of the committee, at 9b88239e
 
 **The questions.** Does the fix end the 40 s of relapse in `peak-105.toml`? Its cause was inferred from counters, and the simulator shows only a milder form. And does a handover of 13 of 40 authorities
 pause for at most 2 s at 20,000 updates/s? On one overloaded machine that run failed, as did its control without a handover. `scenarios/scale/committee-change-105.toml` uses the same 105 machines.
+
+| `peak-105.toml` | before the fix | after | target |
+|---|---|---|---|
+| returning mirrors' first `current` answer: half, last | 8.1, 47.9 s | **8.1, 10.0 s** | 9.8 s |
+| bytes on their links over update bytes | 118% | 96% | |
+| survivors after the faults: `current` reads; longest time behind | 99.27%; 4.2 s | 99.47%; 2.1 s | 99.9%; 1 s |
+| after the jump: `current` reads; visibility p99 | 100%; 1.66 s | 100%; 1.69 s | 99.9%; 1 s |
+| saved/s before the authorities' pause; from 5 s after it began | 100,100; 91,200 | 97,900; 89,600 | 99,000 |
+
+The relapse is gone. The clients ran up to 18 s late at some time in this run, so its saved rates may understate the committee. The five worst survivors, at 94 to 95%, were all in the zone whose
+13 authorities were paused, and so were the returning mirrors that failed reads again later. That zone must then take its stripes from other zones.
+
+`committee-change-105.toml` passed. The ledger paused for 0.29 s when 13 standbys were added, 0.61 s when they replaced 13 members, and 0.41 s when the stream rate rose. The 47 mirrors answered every read, and visibility p99 was 0.78 s.
+It had no attackers or faults.
