@@ -72,7 +72,14 @@ need a set of ranges in every holdings message, to save one refused request.
 |---|---|
 | Checkpoints, chunks, the stream, absence proofs | The same handlers, over a type that tries the store and then the archive. A read runs first without the archive, so only one that needs it waits for an archive worker. |
 | Update status | An ID holds its expiry, which bounds the search to 720 checkpoints. Updates are sorted, so one or two chunks decide each. That is up to 370 MB at full load, in 15 concurrent reads. An index would save that, but be one more untrusted structure, and could not prove an absence. |
-| Account history, `as_of` balances | Not served. They need an index, or a replay of up to 5 GB from a snapshot for one request. The stream and `export` give the same facts. |
+| `as_of` balances | The nearest snapshot, moved forward or backward by the certified outcomes. Nothing is executed, moving backward halves the distance, and genesis needs no special case. |
+| Account history | A scan of bounded size per page. `balance_after` needs one balance; the node remembers that at each page's end, or two clients would each restore a state for every page. |
+
+One state is shared, since it is as large as the live one. A move can take longer than a client waits, so it proceeds in steps, survives its request,
+and is reserved for the retry. Without the reservation, two clients that time out undo each other's progress for ever.
+
+An index of postings in each segment would cut a day of history from 14,000 pages to about 60. It was not built: it adds a tenth to every archive, nothing certifies
+it, so a damaged one would hide entries, and a refill has no state from which to compute it.
 
 ## Refill
 

@@ -27,6 +27,8 @@ pub use location::{Location, S3Options, is_archive_directory};
 pub use objects::Objects;
 pub use reader::ArchiveReader;
 pub use s3::Credentials;
+pub use segment::CheckpointPayload;
+pub use snapshot::{compute_replay_cost, compute_snapshot_interval};
 
 /// The version of the layout and of every object.
 const ARCHIVE_FORMAT_VERSION: u16 = 1;

@@ -4,8 +4,8 @@ use std::{collections::VecDeque, io::Read, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use quorumsync_types::{
-    CheckpointNumber, CheckpointProof, ChunkPosition, EraTable, Genesis, Manifest, ManifestWindow,
-    Outcome, Snapshot, VerifiedChunk,
+    CheckpointHeader, CheckpointNumber, CheckpointProof, ChunkPosition, EraTable, Genesis,
+    Manifest, ManifestWindow, Outcome, Snapshot, VerifiedChunk,
 };
 
 use crate::{
@@ -15,7 +15,7 @@ use crate::{
     genesis_files::AccountsReader,
     layout::{ListedSegment, SEGMENT_DIRECTORY, get_group},
     marker::Marker,
-    segment::Segment,
+    segment::{CheckpointPayload, Segment},
     snapshot::Snapshots,
 };
 
@@ -45,6 +45,10 @@ impl ArchiveReader {
 
     pub fn get_url(&self) -> &str {
         self.objects.get_url()
+    }
+
+    pub fn get_genesis(&self) -> &Genesis {
+        &self.genesis
     }
 
     pub fn get_eras(&self) -> &Arc<EraTable> {
@@ -93,9 +97,8 @@ impl ArchiveReader {
         self.read_segment(position.checkpoint, |segment| segment.read_chunk(position))
     }
 
-    /// Returns all chunks of checkpoint `number`, and verifies its outcomes too.
-    pub fn read_chunks(&self, number: CheckpointNumber) -> Result<Vec<VerifiedChunk>> {
-        self.read_segment(number, |segment| segment.read_chunks(number))
+    pub fn read_payload(&self, number: CheckpointNumber) -> Result<CheckpointPayload> {
+        self.read_segment(number, |segment| segment.read_payload(number))
     }
 
     pub fn read_outcomes(&self, number: CheckpointNumber) -> Result<Vec<Outcome>> {
@@ -104,8 +107,22 @@ impl ArchiveReader {
 
     /// Returns the newest intact snapshot at or before `last`.
     pub fn read_snapshot(&self, last: CheckpointNumber) -> Result<Option<Snapshot>> {
-        let Self { objects, genesis, eras, .. } = self;
-        Snapshots { objects, genesis, eras }.read_newest(last)
+        self.get_snapshots().read_newest(last)
+    }
+
+    /// Returns the intact snapshot that takes the least reading to reach `target`, if that is at most
+    /// `max_cost`, its own bytes included. Snapshots after `last` do not count.
+    pub fn read_nearest_snapshot(
+        &self,
+        target: &CheckpointHeader,
+        last: CheckpointNumber,
+        max_cost: u64,
+    ) -> Result<Option<Snapshot>> {
+        self.get_snapshots().read_nearest(target, last, max_cost)
+    }
+
+    fn get_snapshots(&self) -> Snapshots<'_> {
+        Snapshots { objects: &self.objects, genesis: &self.genesis, eras: &self.eras }
     }
 
     /// Returns the accounts file, unverified, for [`quorumsync_types::GenesisAccounts`] to read.

@@ -35,6 +35,12 @@ struct Prefix {
     windows_byte_count: u32,
 }
 
+/// All chunks and outcomes of one checkpoint.
+pub struct CheckpointPayload {
+    pub chunks: Vec<VerifiedChunk>,
+    pub outcomes: Vec<Outcome>,
+}
+
 /// Returns the content of the segment `name`, whose checkpoints are stored.
 pub(crate) fn encode_segment(store: &StoreReader, name: SegmentName) -> Result<PutPayload> {
     let report_absence = |part, number| StorageError::NotStored { part, number };
@@ -144,16 +150,16 @@ impl Segment {
         self.check_result(verify_outcomes(header, &bytes))
     }
 
-    /// Returns all chunks of checkpoint `number`, and verifies its outcomes too.
-    pub fn read_chunks(&self, number: CheckpointNumber) -> Result<Vec<VerifiedChunk>> {
+    pub fn read_payload(&self, number: CheckpointNumber) -> Result<CheckpointPayload> {
         let manifest = self.get_manifest(number);
         let mut bytes = self.read_range(self.get_byte_range(number))?;
         let outcomes = bytes.split_off(manifest.count_chunk_bytes());
-        self.check_result(verify_outcomes(&manifest.header, &outcomes))?;
+        let outcomes = self.check_result(verify_outcomes(&manifest.header, &outcomes))?;
         let chunks = (manifest.chunks.iter())
             .map(|descriptor| Chunk::parse(bytes.split_to(descriptor.byte_count as usize)))
             .collect::<Result<_, _>>();
-        self.check_result(chunks.and_then(|chunks| manifest.verify_chunks(chunks)))
+        let chunks = self.check_result(chunks.and_then(|chunks| manifest.verify_chunks(chunks)))?;
+        Ok(CheckpointPayload { chunks, outcomes })
     }
 
     /// Reads every chunk and outcome, and compares them with the certified digests.

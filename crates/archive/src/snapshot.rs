@@ -15,6 +15,26 @@ use crate::{
 
 const PARTS_PER_OBJECT: usize = 256;
 const MAX_OBJECT_BYTES: u64 = 65 << 20;
+/// The least replay cost between two snapshots, per byte of their balances.
+const LOG_TO_SNAPSHOT_RATIO: u64 = 64;
+const MIN_INTERVAL_BYTES: u64 = 4 << 30;
+const CHECKPOINT_COST_BYTES: u64 = 32 << 10;
+/// The snapshots on each side of a checkpoint that are tried, in case the nearest is damaged.
+const NEIGHBOR_COUNT: usize = 2;
+
+/// Returns the chunk bytes through `header`, where each checkpoint counts as 32 KiB more.
+pub fn compute_replay_cost(header: &CheckpointHeader) -> u64 {
+    header.cumulative_byte_count + header.number.0 * CHECKPOINT_COST_BYTES
+}
+
+/// Returns the least replay cost between the snapshot at `header` and the previous one.
+pub fn compute_snapshot_interval(header: &CheckpointHeader) -> u64 {
+    MIN_INTERVAL_BYTES.max(LOG_TO_SNAPSHOT_RATIO * count_balance_bytes(header))
+}
+
+fn count_balance_bytes(header: &CheckpointHeader) -> u64 {
+    header.account_count * size_of::<u64>() as u64
+}
 
 pub(crate) struct Snapshots<'a> {
     pub objects: &'a Objects,
@@ -47,14 +67,50 @@ impl Snapshots<'_> {
 
     /// Returns the newest intact snapshot at or before `last`.
     pub fn read_newest(&self, last: CheckpointNumber) -> Result<Option<Snapshot>> {
-        self.find_newest(last, |mut assembler| {
-            for (path, parts) in list_objects(&assembler) {
-                let bytes = self.objects.read_object(&path, MAX_OBJECT_BYTES)?;
-                add_parts(&mut assembler, &parts, &bytes)
-                    .map_err(|error| self.objects.describe_damage(&path, error))?;
-            }
-            Ok(assembler.to_snapshot().expect("every part was added"))
-        })
+        self.find_newest(last, |assembler| self.read_parts(assembler))
+    }
+
+    /// See [`crate::ArchiveReader::read_nearest_snapshot`].
+    pub fn read_nearest(
+        &self,
+        target: &CheckpointHeader,
+        last: CheckpointNumber,
+        max_cost: u64,
+    ) -> Result<Option<Snapshot>> {
+        let mut candidates = Vec::new();
+        for number in self.list_neighbors(target.number)?.into_iter().filter(|&item| item <= last) {
+            let Some(assembler) = skip_damage(self.read_offer(number))? else { continue };
+            let cost = compute_replay_cost(assembler.header())
+                .abs_diff(compute_replay_cost(target))
+                + count_balance_bytes(assembler.header());
+            candidates.extend((cost <= max_cost).then_some((cost, assembler)));
+        }
+        candidates.sort_by_key(|&(cost, _)| cost);
+        (candidates.into_iter())
+            .find_map(|(_, assembler)| skip_damage(self.read_parts(assembler)).transpose())
+            .transpose()
+    }
+
+    /// Lists up to [`NEIGHBOR_COUNT`] snapshots through `number`, and as many after it.
+    fn list_neighbors(&self, number: CheckpointNumber) -> Result<Vec<CheckpointNumber>> {
+        let groups = self.objects.list_groups(SNAPSHOT_DIRECTORY)?;
+        let index = groups.partition_point(|&group| group < get_group(number));
+        let mut numbers = Vec::new();
+        for &group in groups.iter().take(index + 2).skip(index.saturating_sub(1)) {
+            numbers.extend(self.objects.list_snapshots(group)?);
+        }
+        let index = numbers.partition_point(|&other| other <= number);
+        numbers.truncate(index + NEIGHBOR_COUNT);
+        Ok(numbers.split_off(index.saturating_sub(NEIGHBOR_COUNT)))
+    }
+
+    fn read_parts(&self, mut assembler: SnapshotAssembler) -> Result<Snapshot> {
+        for (path, parts) in list_objects(&assembler) {
+            let bytes = self.objects.read_object(&path, MAX_OBJECT_BYTES)?;
+            add_parts(&mut assembler, &parts, &bytes)
+                .map_err(|error| self.objects.describe_damage(&path, error))?;
+        }
+        Ok(assembler.to_snapshot().expect("every part was added"))
     }
 
     /// Skips snapshots for which the offer or `read` finds damage.
@@ -67,11 +123,8 @@ impl Snapshots<'_> {
         for group in groups.into_iter().rev().filter(|&group| group <= get_group(last)) {
             let numbers = self.objects.list_snapshots(group)?;
             for number in numbers.into_iter().rev().filter(|&number| number <= last) {
-                match self.read_offer(number).and_then(&read) {
-                    Err(error) if error.is_data_loss() => {
-                        tracing::warn!(%error, "ignoring a damaged snapshot in the archive");
-                    }
-                    result => return result.map(Some),
+                if let Some(output) = skip_damage(self.read_offer(number).and_then(&read))? {
+                    return Ok(Some(output));
                 }
             }
         }
@@ -92,6 +145,16 @@ impl Snapshots<'_> {
     ) -> Result<SnapshotAssembler, InvalidData> {
         require_match(offer.checkpoint.get_header().number == number, "snapshot offer", number)?;
         SnapshotAssembler::new(offer, self.eras, self.genesis.account_count)
+    }
+}
+
+fn skip_damage<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(error) if error.is_data_loss() => {
+            tracing::warn!(%error, "ignoring a damaged snapshot in the archive");
+            Ok(None)
+        }
+        result => result.map(Some),
     }
 }
 

@@ -6,13 +6,10 @@ use quorumsync_storage::StorageError;
 use quorumsync_types::CheckpointHeader;
 
 use super::{Context, Step};
-use crate::{error::Result, snapshot::Snapshots};
-
-/// The least chunk bytes between two archived snapshots, per byte of their balances.
-const LOG_TO_SNAPSHOT_RATIO: u64 = 64;
-/// The same for a small state, whose checkpoints each count as [`CHECKPOINT_COST_BYTES`] more.
-const MIN_INTERVAL_BYTES: u64 = 4 << 30;
-const CHECKPOINT_COST_BYTES: u64 = 32 << 10;
+use crate::{
+    error::Result,
+    snapshot::{Snapshots, compute_replay_cost, compute_snapshot_interval},
+};
 
 pub(super) struct SnapshotSchedule {
     newest: Option<CheckpointHeader>,
@@ -49,13 +46,10 @@ impl SnapshotSchedule {
     }
 
     fn is_due(&self, header: &CheckpointHeader) -> bool {
-        let compute_cost = |header: &CheckpointHeader| {
-            header.cumulative_byte_count + header.number.0 * CHECKPOINT_COST_BYTES
-        };
-        let balance_bytes = header.account_count * size_of::<u64>() as u64;
-        let interval_bytes = MIN_INTERVAL_BYTES.max(LOG_TO_SNAPSHOT_RATIO * balance_bytes);
-        (self.newest)
-            .is_none_or(|newest| compute_cost(header) >= compute_cost(&newest) + interval_bytes)
+        self.newest.is_none_or(|newest| {
+            compute_replay_cost(header)
+                >= compute_replay_cost(&newest) + compute_snapshot_interval(header)
+        })
     }
 }
 

@@ -18,7 +18,7 @@ impl HistorySource for OtherArchive {
     fn fetch_payload(&mut self, manifests: &[&Manifest]) -> Option<Vec<Bytes>> {
         let mut payload = Vec::new();
         for number in manifests.iter().map(|manifest| manifest.header.number) {
-            let chunks = self.0.read_chunks(number).ok()?;
+            let chunks = self.0.read_payload(number).ok()?.chunks;
             payload.extend(chunks.iter().map(|chunk| chunk.bytes().clone()));
             payload.push(self.0.read_outcomes(number).ok()?.iter().flat_map(encode).collect());
         }

@@ -87,7 +87,7 @@ impl Chain {
         assert_eq!(&archived.manifests()[0], manifest);
         let mut chunks = chunks.clone();
         chunks.retain(|chunk| chunk.position().checkpoint == number);
-        assert_eq!(reader.read_chunks(number)?, chunks);
+        assert_eq!(reader.read_payload(number)?.chunks, chunks);
         for index in 0..=chunks.len() {
             let position = ChunkPosition { checkpoint: number, index: index as u32 };
             assert_eq!(reader.read_chunk(position)?.as_ref(), chunks.get(index));

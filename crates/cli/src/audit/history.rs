@@ -162,7 +162,7 @@ impl History for ArchiveHistory {
     }
 
     fn read_chunks(&self, manifest: &Manifest) -> Result<Vec<Chunk>> {
-        let chunks = self.reader.read_chunks(manifest.header.number)?;
+        let chunks = self.reader.read_payload(manifest.header.number)?.chunks;
         // `manifest` may come from another segment, and after a fork from another chain.
         let chunks =
             manifest.verify_chunks(chunks.into_iter().map(VerifiedChunk::into_chunk).collect());

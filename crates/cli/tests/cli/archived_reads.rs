@@ -1,6 +1,6 @@
 //! Clients' reads of checkpoints that a mirror holds only in its archive.
 
-use std::fs;
+use std::{fs, path::PathBuf};
 
 use quorumsync_client::{Client, api::*};
 use quorumsync_types::{testing::TestLedger, *};
@@ -28,12 +28,45 @@ async fn fetch_line(processes: &NodeProcesses, node: NodeId, route: &str) -> Val
     serde_json::from_slice(line.split(|&byte| byte == b'\n').next().unwrap()).unwrap()
 }
 
-#[tokio::test]
-async fn pruned_mirror_answers_from_its_archive_like_one_with_all_history() {
+async fn assert_equal_replies(processes: &NodeProcesses, route: &str) {
+    let mut replies = Vec::new();
+    for node in [MIRROR, NEW_MIRROR] {
+        let mut reply = fetch_line(processes, node, route).await;
+        // Nodes may hold different certificates.
+        let fields = reply.as_object_mut().unwrap();
+        fields.retain(|name, _| name != "proof" && name != "oldest_checkpoint");
+        replies.push(reply);
+    }
+    assert_eq!(replies[0], replies[1], "{route}");
+}
+
+/// Returns the entries of all pages of a history, and checks their proofs if `query` asks for them.
+async fn fetch_history(
+    (processes, eras): (&NodeProcesses, &EraTable),
+    node: NodeId,
+    account: AccountId,
+    mut query: HistoryQuery,
+) -> Vec<HistoryRecord> {
+    let (client, mut entries) = (processes.connect_to(node), Vec::new());
+    loop {
+        let page = match query.proof {
+            true => retry_while_behind(|| client.get_verified_history(account, query, eras)).await,
+            false => retry_while_behind(|| client.get_history(account, query)).await,
+        };
+        entries.extend(page.entries);
+        if !page.has_more {
+            return entries;
+        }
+        query.cursor = Some(page.next);
+    }
+}
+
+/// [`MIRROR`] prunes into the archive whose path is returned, and [`NEW_MIRROR`] keeps all history.
+async fn start_pruned_and_full_mirror() -> (TestLedger, NodeProcesses, PathBuf) {
     let parameters = Parameters { max_ttl_ms: MAX_TTL_MS, ..Parameters::default() };
     let ledger = TestLedger::with_parameters(9, 1, 100, parameters).unwrap();
     let mirrors = [MIRROR, NEW_MIRROR].map(|node| (node, Default::default()));
-    let (mut processes, eras) = (NodeProcesses::create(ledger.clone(), &mirrors), &ledger.eras);
+    let mut processes = NodeProcesses::create(ledger.clone(), &mirrors);
     let path = add_directory_archive(&processes, MIRROR);
     fs::create_dir(&path).unwrap();
     edit_settings(&processes, MIRROR, |settings| {
@@ -42,6 +75,79 @@ async fn pruned_mirror_answers_from_its_archive_like_one_with_all_history() {
     processes.initialize_nodes();
     processes.start_nodes(&processes.list_nodes());
     processes.wait_until_active(&[AUTHORITY]).await;
+    (ledger, processes, path)
+}
+
+#[tokio::test]
+async fn pruned_balances_and_account_histories_equal_those_of_a_mirror_with_all_history() {
+    let (ledger, mut processes, path) = start_pruned_and_full_mirror().await;
+    let client = Client::new(&ledger.genesis, vec![processes.urls[&AUTHORITY].clone()]).unwrap();
+    let (registrar, eras, mut numbers) = (ledger.genesis.registrar, &ledger.eras, vec![0]);
+    for round in 0..6 {
+        // Some fail, pay their payer, or pay an account of this or an earlier round.
+        let mut operations = Vec::from_iter((0..400).map(|index| {
+            let amount = if index % 7 == 0 { u64::MAX } else { 1 + index };
+            (
+                AccountId(index % 40),
+                create_transfer([1, 2, 100, 103, 50][index as usize % 5], amount),
+            )
+        }));
+        operations.push((registrar, Operation::OpenAccount { key: PublicKey([round; 32]) }));
+        let expires_at_ms = read_unix_ms() + MAX_TTL_MS;
+        let updates = operations.into_iter().zip(0..).map(|((payer, operation), nonce)| {
+            ledger.sign_update(UpdateId { expires_at_ms, payer, nonce }, operation, &[7; 1_500])
+        });
+        let receipts = client.submit(&Vec::from_iter(updates)).await;
+        numbers.extend(receipts.into_iter().map(|receipt| receipt.unwrap().checkpoint.0).max());
+    }
+    let last = CheckpointNumber(numbers[6]);
+    wait_until_pruned(&processes, &[MIRROR], last.next()).await;
+    for node in [MIRROR, NEW_MIRROR] {
+        wait_for_status(&processes.urls[&node], |status| status.watermark > Some(last)).await;
+    }
+
+    // The state moves in both directions.
+    let (accounts, mirror) =
+        (Vec::from_iter((0..110).map(AccountId)), processes.connect_to(MIRROR));
+    for number in [3, 6, 1, 0, 5, 2, 4].map(|index| CheckpointNumber(numbers[index])) {
+        let (consistency, reference) =
+            (Consistency::AsOf(number), processes.connect_to(NEW_MIRROR));
+        let expected = reference.get_balances(&accounts, consistency).await.unwrap();
+        let actual = mirror.get_balances(&accounts, consistency).await.unwrap();
+        assert_eq!(actual.balances, expected.balances, "checkpoint {number}");
+        if number != CheckpointNumber::GENESIS {
+            let proven = mirror.get_verified_balances(&accounts, consistency, eras).await.unwrap();
+            assert_eq!(proven.balances, expected.balances, "checkpoint {number}");
+            let time_ms = proven.context.timestamp_ms;
+            assert_equal_replies(&processes, &format!("/v1/accounts/1/balance?at={time_ms}")).await;
+        }
+    }
+
+    for (account, limit, proof) in
+        [(1, 150, false), (3, 7, true), (103, 1_000, false), (99, 1, false)]
+    {
+        for order in [HistoryOrder::Desc, HistoryOrder::Asc] {
+            let (limit, order, account) = (Some(limit), Some(order), AccountId(account));
+            let query = HistoryQuery { limit, order, proof, ..HistoryQuery::default() };
+            let expected = fetch_history((&processes, eras), NEW_MIRROR, account, query).await;
+            assert_eq!(expected.is_empty(), account == AccountId(99));
+            let actual = fetch_history((&processes, eras), MIRROR, account, query).await;
+            assert_eq!(actual, expected, "account {account} in order {order:?}");
+        }
+    }
+
+    // A lost segment is never taken for one without entries.
+    processes.kill_nodes(&[AUTHORITY]).await;
+    let segments = fs::read_dir(path.join("segments/00000000")).unwrap();
+    fs::remove_file(segments.map(|entry| entry.unwrap().path()).min().unwrap()).unwrap();
+    let url = &processes.urls[&MIRROR];
+    assert_eq!(fetch_status_code(url, "/v1/accounts/99/history?at_least=1").await, Some(410));
+}
+
+#[tokio::test]
+async fn pruned_mirror_answers_from_its_archive_like_one_with_all_history() {
+    let (ledger, mut processes, path) = start_pruned_and_full_mirror().await;
+    let eras = &ledger.eras;
 
     // The updates fill several chunks, and those to account 100 fail.
     let client = Client::new(&ledger.genesis, vec![processes.urls[&AUTHORITY].clone()]).unwrap();
@@ -74,15 +180,7 @@ async fn pruned_mirror_answers_from_its_archive_like_one_with_all_history() {
         stream_route.clone(),
         filtered_route.clone(),
     ] {
-        let mut replies = Vec::new();
-        for node in [MIRROR, NEW_MIRROR] {
-            let mut reply = fetch_line(&processes, node, &route).await;
-            // Nodes may hold different certificates.
-            let fields = reply.as_object_mut().unwrap();
-            fields.retain(|name, _| name != "proof" && name != "oldest_checkpoint");
-            replies.push(reply);
-        }
-        assert_eq!(replies[0], replies[1], "{route}");
+        assert_equal_replies(&processes, &route).await;
     }
     for route in [&stream_route, &filtered_route] {
         let line = fetch_line(&processes, MIRROR, route).await;

@@ -1,15 +1,19 @@
 //! Clients' reads of checkpoints: from the store, and from the archive once they are pruned.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc, thread};
 
-use quorumsync_archive::{ArchiveError, ArchiveReader};
+use parking_lot::Mutex;
+use quorumsync_archive::{ArchiveError, ArchiveReader, CheckpointPayload, compute_replay_cost};
 use quorumsync_storage::{SavedUpdate, StorageError, StoreReader};
 use quorumsync_types::{
     AccountId, CheckpointHeader, CheckpointNumber, CheckpointProof, ChunkPosition, ChunkSlice,
-    InclusionProof, Manifest, ManifestWindow, Outcome, VerifiedChunk,
+    InclusionProof, Manifest, ManifestWindow, Outcome, Snapshot, UpdateView, VerifiedChunk,
 };
 
 use super::{ArchiveSource, source::ReadFailure};
+
+/// The reads of one scan that wait for the archive at once.
+const SCAN_THREAD_COUNT: usize = 8;
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum HistoryError {
@@ -18,11 +22,13 @@ pub(crate) enum HistoryError {
     Store(#[from] StorageError),
     #[error("checkpoint {0} is in this node's archive, which does not answer")]
     ArchiveUnavailable(CheckpointNumber),
+    #[error("this node's archive has no intact snapshot near checkpoint {0}")]
+    NoSnapshot(CheckpointNumber),
 }
 
 pub(crate) type HistoryResult<T> = Result<T, HistoryError>;
 
-/// The methods equal those of [`StoreReader`].
+/// Methods with the name of one of [`StoreReader`] equal that.
 pub(crate) struct History<'a> {
     pub store: &'a StoreReader,
     pub archive: Option<&'a ArchiveSource>,
@@ -38,6 +44,9 @@ impl History<'_> {
     }
 
     pub fn read_header(&self, number: CheckpointNumber) -> HistoryResult<CheckpointHeader> {
+        if let Some(archive) = self.archive.filter(|_| number == CheckpointNumber::GENESIS) {
+            return Ok(archive.get_reader().get_genesis().to_header());
+        }
         self.complete_read(number, self.store.read_header(number), |archive| {
             Ok(archive.read_manifest(number)?.header)
         })
@@ -79,10 +88,8 @@ impl History<'_> {
         accounts: Option<&BTreeSet<AccountId>>,
     ) -> HistoryResult<Vec<SavedUpdate>> {
         self.complete_read(number, self.store.read_updates(number, accounts), |archive| {
-            let (chunks, outcomes) = (archive.read_chunks(number)?, archive.read_outcomes(number)?);
-            // Every update of a certified chunk parses.
-            let views = chunks.iter().flat_map(|chunk| chunk.updates().flatten());
-            let selected = views.zip(outcomes).zip(0..).filter(|((view, outcome), _)| {
+            let payload = archive.read_payload(number)?;
+            let selected = list_updates(&payload).zip(0..).filter(|((view, outcome), _)| {
                 view.is_in_history(*outcome, |account| {
                     accounts.is_none_or(|set| set.contains(&account))
                 })
@@ -94,6 +101,61 @@ impl History<'_> {
                 outcome,
             })))
         })
+    }
+
+    pub fn read_payload(&self, number: CheckpointNumber) -> HistoryResult<CheckpointPayload> {
+        let stored = self.store.require_manifest(number).and_then(|manifest| {
+            let not_stored = || StorageError::NotStored { part: "chunk", number };
+            let chunks = (manifest.positions())
+                .map(|(position, _)| self.store.read_chunk(position)?.ok_or_else(not_stored))
+                .collect::<Result<_, _>>()?;
+            Ok(CheckpointPayload { chunks, outcomes: self.store.read_outcomes(number)? })
+        });
+        self.complete_read(number, stored, |archive| archive.read_payload(number))
+    }
+
+    /// See [`ArchiveReader::read_nearest_snapshot`].
+    pub fn read_nearest_snapshot(
+        &self,
+        target: &CheckpointHeader,
+        max_cost: u64,
+    ) -> HistoryResult<Option<Snapshot>> {
+        let last = self.store.get_stored_through();
+        let pruned = StorageError::Pruned { through: self.store.get_pruned_through() };
+        self.complete_read(target.number.next(), Err(pruned), |archive| {
+            archive.read_nearest_snapshot(target, last, max_cost)
+        })
+    }
+
+    /// Runs `read` concurrently on the first of `numbers`, until their replay cost reaches `max_cost`.
+    /// Returns the outputs in the order of `numbers`.
+    pub fn scan_checkpoints<T: Send>(
+        &self,
+        numbers: impl Iterator<Item = u64>,
+        max_cost: u64,
+        read: impl Fn(CheckpointNumber) -> HistoryResult<T> + Sync,
+    ) -> HistoryResult<Vec<T>> {
+        let (mut selected, mut cost) = (Vec::new(), 0);
+        for number in numbers.map(CheckpointNumber) {
+            if cost >= max_cost {
+                break;
+            }
+            cost += compute_replay_cost(&self.read_header(number)?)
+                - compute_replay_cost(&self.read_header(number.previous())?);
+            selected.push((number, None));
+        }
+        let unread = Mutex::new(selected.iter_mut());
+        let take_unread = || unread.lock().next();
+        thread::scope(|scope| {
+            for _ in 0..SCAN_THREAD_COUNT {
+                scope.spawn(|| {
+                    while let Some((number, output)) = take_unread() {
+                        *output = Some(read(*number));
+                    }
+                });
+            }
+        });
+        selected.into_iter().filter_map(|(_, output)| output).collect()
     }
 
     pub fn prove_inclusion(
@@ -135,4 +197,12 @@ impl History<'_> {
             Err(ReadFailure::Unavailable) => Err(HistoryError::ArchiveUnavailable(number)),
         }
     }
+}
+
+pub(super) fn list_updates(
+    payload: &CheckpointPayload,
+) -> impl Iterator<Item = (UpdateView<'_>, Outcome)> {
+    // Every update of a certified chunk parses.
+    let views = payload.chunks.iter().flat_map(|chunk| chunk.updates().flatten());
+    views.zip(payload.outcomes.iter().copied())
 }

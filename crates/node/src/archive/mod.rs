@@ -6,6 +6,7 @@ mod history;
 mod peer;
 mod settings;
 mod source;
+mod state;
 
 use std::{
     sync::Arc,
@@ -21,6 +22,7 @@ use quorumsync_archive::{ArchiveProgress, Archiver, ArchiverOptions, Backfill, O
 use quorumsync_types::{ArchiveStatus, CheckpointHeader, Problem, ProblemKind};
 pub use settings::{ArchiveAddress, ArchiveSettings};
 pub use source::ArchiveSource;
+pub(crate) use state::ArchivedState;
 
 use self::authorities::AuthoritySource;
 use crate::{

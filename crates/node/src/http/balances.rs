@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 
 use quorumsync_client::api::{
     AccountBalance, Amount, ApiError, BalanceReply, BalancesReply, BalancesRequest, Base64,
-    Consistency, ReadContext, ReadQuery,
+    Consistency, ErrorCode, ReadContext, ReadQuery,
 };
 use quorumsync_storage::{Balances, PastState, StoreReader};
 use quorumsync_types::{AccountId, BalanceProof, CheckpointNumber};
@@ -105,7 +105,12 @@ async fn read_balances(
     }
     let past = match consistency {
         Consistency::AsOf(number) => {
-            Some(read_balances_as_of(caller, number, accounts.clone()).await?)
+            Some(match read_balances_as_of(caller, number, accounts.clone()).await {
+                Err(error) if error.0.code == ErrorCode::Pruned && caller.is_archived(number) => {
+                    caller.lock_archived_state(number).await?.get_state().get_balances(&accounts)
+                }
+                result => result?,
+            })
         }
         _ => None,
     };

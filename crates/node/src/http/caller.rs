@@ -100,27 +100,38 @@ impl Caller {
         &self,
         read: impl Fn(&History) -> HistoryResult<T> + Send + 'static,
     ) -> HttpResult<T> {
-        let archive = self.context.archive_source.clone();
+        let has_archive = self.context.archive_source.is_some();
         let read_if_stored = move |store: &StoreReader| {
-            Ok(match (read(&History { store, archive: None }), archive) {
-                (Err(HistoryError::Store(StorageError::Pruned { .. })), Some(archive)) => {
-                    ControlFlow::Continue(move |store: &StoreReader| {
-                        Ok(read(&History { store, archive: Some(&archive) }))
-                    })
+            Ok(match read(&History { store, archive: None }) {
+                Err(HistoryError::Store(StorageError::Pruned { .. })) if has_archive => {
+                    ControlFlow::Continue(read)
                 }
-                (result, _) => ControlFlow::Break(result),
+                result => ControlFlow::Break(result),
             })
         };
-        let result = match self.read_store(read_if_stored).await? {
-            ControlFlow::Break(result) => result,
-            ControlFlow::Continue(read) => {
-                self.read_in_pool(&self.limits.archive_pool, read).await?
-            }
-        };
-        result.map_err(|error| match error {
-            HistoryError::Store(error) => self.convert_storage_error(error),
-            HistoryError::ArchiveUnavailable(_) => HttpError::new(ErrorCode::Unavailable, error),
-        })
+        match self.read_store(read_if_stored).await? {
+            ControlFlow::Break(result) => result.map_err(|error| self.convert_history_error(error)),
+            ControlFlow::Continue(read) => self.read_archive(read).await,
+        }
+    }
+
+    /// Runs `read` on the store and the archive, on a worker that may wait for the archive.
+    pub async fn read_archive<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&History) -> HistoryResult<T> + Send + 'static,
+    ) -> HttpResult<T> {
+        self.read_history_in_pool(&self.limits.archive_pool, read).await
+    }
+
+    async fn read_history_in_pool<T: Send + 'static>(
+        &self,
+        pool: &ReadPool,
+        read: impl FnOnce(&History) -> HistoryResult<T> + Send + 'static,
+    ) -> HttpResult<T> {
+        let archive = self.context.archive_source.clone();
+        let read =
+            move |store: &StoreReader| Ok(read(&History { store, archive: archive.as_deref() }));
+        self.read_in_pool(pool, read).await?.map_err(|error| self.convert_history_error(error))
     }
 
     /// Runs `read` on the state at `number`. Only a running read holds that state, since each queued
@@ -136,17 +147,26 @@ impl Caller {
         let read_if_built = move |store: &StoreReader| {
             Ok(match states.find_state(number) {
                 Some(state) => ControlFlow::Break(read(store, &state)),
-                None => ControlFlow::Continue(move |store: &StoreReader| {
-                    states.find_or_build_state(store, number).map(|state| read(store, &state))
-                }),
+                None => ControlFlow::Continue(read),
             })
         };
-        match self.read_store(read_if_built).await? {
-            ControlFlow::Break(result) => Ok(result),
-            ControlFlow::Continue(build_and_read) => {
-                self.read_in_pool(&self.limits.past_state_pool, build_and_read).await
-            }
-        }
+        let read = match self.read_store(read_if_built).await? {
+            ControlFlow::Break(result) => return Ok(result),
+            ControlFlow::Continue(read) => read,
+        };
+        let archived = match self.is_archived(number) {
+            true => Some(self.lock_archived_state(number).await?),
+            false => None,
+        };
+        let (states, genesis) = (self.past_states.clone(), self.context.genesis.clone());
+        let build_and_read = move |history: &History| {
+            let state = states.find_or_build_state(number, || match archived {
+                Some(guard) => guard.get_state().to_past_state(history, &genesis),
+                None => Ok(history.store.read_past_state(number)?),
+            })?;
+            Ok(read(history.store, &state))
+        };
+        self.read_history_in_pool(&self.limits.past_state_pool, build_and_read).await
     }
 
     async fn read_in_pool<T: Send + 'static>(
@@ -188,6 +208,17 @@ impl Caller {
                 format!("this client already uses its share of the node's {resource}"),
             )
         })
+    }
+
+    pub fn convert_history_error(&self, error: HistoryError) -> HttpError {
+        match error {
+            HistoryError::Store(error) => self.convert_storage_error(error),
+            HistoryError::ArchiveUnavailable(_) => HttpError::new(ErrorCode::Unavailable, error),
+            HistoryError::NoSnapshot(_) => HttpError(ApiError {
+                oldest_checkpoint: self.context.store.get_pruned_through().to_oldest_held(),
+                ..ApiError::new(ErrorCode::Pruned, error)
+            }),
+        }
     }
 
     fn convert_storage_error(&self, error: StorageError) -> HttpError {

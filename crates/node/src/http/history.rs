@@ -4,7 +4,7 @@ use quorumsync_client::api::{
     Amount, ApiError, Base64, Consistency, HistoryCursor, HistoryOrder, HistoryQuery,
     HistoryRecord, HistoryReply, MAX_HISTORY_LIMIT, ReadContext,
 };
-use quorumsync_storage::{PageLimit, StoreReader, UpdateLocation};
+use quorumsync_storage::{HistoryPage, PageLimit, StorageError, StoreReader, UpdateLocation};
 use quorumsync_types::{AccountId, CheckpointNumber};
 
 use super::{
@@ -14,6 +14,7 @@ use super::{
     extract::{Path, Query},
     updates::create_record,
 };
+use crate::archive::{History, HistoryError};
 
 const DEFAULT_LIMIT: usize = 100;
 
@@ -49,13 +50,7 @@ pub(super) async fn get_history(
     let location =
         cursor.map(|HistoryCursor((checkpoint, index))| UpdateLocation { checkpoint, index });
     let limit = PageLimit { entry_count: limit, has_proofs: proof };
-    let read_page = move |store: &StoreReader| {
-        let page = match order {
-            HistoryOrder::Asc => {
-                store.read_history(account, location.unwrap_or_default(), limit)?
-            }
-            HistoryOrder::Desc => store.read_history_before(account, location, limit)?,
-        };
+    let encode_page = move |history: &History, page: HistoryPage| {
         if account.0 >= page.header.account_count {
             return Ok(Err(HttpError::from_unknown_account(account, page.header.number)));
         }
@@ -71,9 +66,9 @@ pub(super) async fn get_history(
             let number = group[0].saved.checkpoint;
             if proof {
                 let indexes = Vec::from_iter(group.iter().map(|entry| entry.saved.index));
-                proofs.push(Base64::from_value(&store.prove_inclusion(number, &indexes)?));
+                proofs.push(Base64::from_value(&history.prove_inclusion(number, &indexes)?));
             }
-            let timestamp_ms = store.read_header(number)?.timestamp_ms;
+            let timestamp_ms = history.read_header(number)?.timestamp_ms;
             entries.extend(group.iter().map(|entry| HistoryRecord {
                 update: create_record(&entry.saved),
                 timestamp_ms,
@@ -82,7 +77,7 @@ pub(super) async fn get_history(
         }
         Ok(Ok(EncodedJson::new(&HistoryReply {
             context: ReadContext::new(&page.header, consistency.label())
-                .with_pruned_through(store.get_pruned_through()),
+                .with_pruned_through(history.store.get_pruned_through()),
             account,
             entries,
             proofs,
@@ -90,5 +85,25 @@ pub(super) async fn get_history(
             next,
         })))
     };
-    caller.read_store(read_page).await?
+    let read_page = move |store: &StoreReader| {
+        let page = match order {
+            HistoryOrder::Asc => store.read_history(account, location.unwrap_or_default(), limit),
+            HistoryOrder::Desc => store.read_history_before(account, location, limit),
+        };
+        Ok(page
+            .map_err(Into::into)
+            .and_then(|page| encode_page(&History { store, archive: None }, page)))
+    };
+    let start = location.unwrap_or_default();
+    match caller.read_store(read_page).await? {
+        // A cursor that follows the base has its descending page in the archive.
+        Err(HistoryError::Store(StorageError::Pruned { .. }))
+            if caller.is_archived(start.checkpoint.previous())
+                && (order == HistoryOrder::Asc || location.is_some()) =>
+        {
+            let page = caller.read_archived_page(account, (order, start), limit).await?;
+            caller.read_archive(move |history| encode_page(history, page)).await?
+        }
+        result => result.map_err(|error| caller.convert_history_error(error))?,
+    }
 }

@@ -1,6 +1,8 @@
 //! The HTTP API.
 
 mod absence;
+mod archived_history;
+mod archived_states;
 mod archived_updates;
 mod authentication;
 mod balances;
@@ -88,6 +90,8 @@ pub(crate) fn create_router(
         authority: authority.clone(),
         access_policy: server.access_policy.clone(),
         past_states: PastStates::default(),
+        archived_state: Default::default(),
+        known_balances: Default::default(),
         shared_lines: SharedLines::default(),
         drain: server.drain.clone(),
         limits: ClientLimits::new(server.thread_count, server.throttle.clone()),

@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use quorumsync_storage::{PastState, StorageError, StoreReader};
+use quorumsync_storage::PastState;
 use quorumsync_types::CheckpointNumber;
 use tokio::{runtime::Handle, time::Instant};
 
@@ -30,16 +30,16 @@ impl PastStates {
     }
 
     /// Only one thread may call this at a time. It must belong to a runtime.
-    pub fn find_or_build_state(
+    pub fn find_or_build_state<E>(
         &self,
-        store: &StoreReader,
         number: CheckpointNumber,
-    ) -> Result<Arc<PastState>, StorageError> {
+        build_state: impl FnOnce() -> Result<PastState, E>,
+    ) -> Result<Arc<PastState>, E> {
         if let Some(state) = self.find_state(number) {
             return Ok(state);
         }
         self.evict_oldest_if(|entries| entries.len() >= MAX_STATE_COUNT);
-        let state = Arc::new(store.read_past_state(number)?);
+        let state = Arc::new(build_state()?);
         self.entries.lock().push_back((state.clone(), Instant::now()));
         let (states, weak_state) = (self.clone(), Arc::downgrade(&state));
         Handle::current().spawn(async move {

@@ -8,8 +8,8 @@ use quorumsync_transport::Transport;
 use tokio::sync::watch;
 
 use super::{
-    HttpDrain, RequestMeter, limits::ClientLimits, past_states::PastStates,
-    shared_lines::SharedLines,
+    HttpDrain, RequestMeter, archived_history::KnownBalances, archived_states::SharedArchivedState,
+    limits::ClientLimits, past_states::PastStates, shared_lines::SharedLines,
 };
 use crate::{
     NodeContext,
@@ -29,6 +29,8 @@ pub(super) struct ApiState {
     pub access_policy: watch::Receiver<AccessPolicy>,
     pub drain: HttpDrain,
     pub past_states: PastStates,
+    pub archived_state: SharedArchivedState,
+    pub known_balances: KnownBalances,
     pub shared_lines: SharedLines,
     pub limits: ClientLimits,
     pub request_meter: Arc<RequestMeter>,

@@ -4,7 +4,7 @@ use std::sync::OnceLock;
 
 use quorumsync_ledger::LedgerState;
 use quorumsync_types::{
-    AccountId, BalanceProof, CheckpointHeader, CheckpointNumber, CheckpointProof, Digest,
+    AccountId, BalanceProof, CheckpointHeader, CheckpointNumber, CheckpointProof, Digest, Genesis,
     PublicKey, SnapshotDigests, SnapshotOffer, SnapshotPart, extend_keys_digest, hash_balance_part,
 };
 
@@ -24,6 +24,20 @@ pub struct PastState {
 }
 
 impl PastState {
+    /// Fails unless the columns match the state root of `checkpoint`, which a legacy root never does.
+    pub fn from_columns(
+        genesis: &Genesis,
+        checkpoint: CheckpointProof,
+        balances: Vec<u64>,
+        opened_keys: Vec<PublicKey>,
+    ) -> Result<Self> {
+        let header = checkpoint.get_header();
+        let state = LedgerState::from_columns(genesis, header, balances, opened_keys)
+            .map_err(|_| StorageError::Unavailable { part: "state root", number: header.number })?;
+        let genesis_keys_digest = genesis.keys_digest;
+        Ok(Self { checkpoint, state, genesis_keys_digest, digests: OnceLock::new() })
+    }
+
     pub fn header(&self) -> &CheckpointHeader {
         self.checkpoint.get_header()
     }
@@ -119,10 +133,7 @@ impl StoreReader {
             let target = run.span.first.previous().max(number);
             shared.run_files.revert_balances(run, target, 0, &mut balances)?;
         }
-        let state = LedgerState::from_columns(&shared.genesis, header, balances, opened_keys)
-            .map_err(|_| StorageError::Unavailable { part: "state root", number })?;
-        let genesis_keys_digest = shared.genesis.keys_digest;
-        Ok(PastState { checkpoint, state, genesis_keys_digest, digests: OnceLock::new() })
+        PastState::from_columns(&shared.genesis, checkpoint, balances, opened_keys)
     }
 
     /// Returns prefixes of the columns. Their parts may be of different checkpoints.
