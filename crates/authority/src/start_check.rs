@@ -29,9 +29,9 @@ pub(crate) struct StartCheck {
 }
 
 impl StartCheck {
-    pub fn new(quorum: usize, own_index: AuthorityIndex, own_incarnation: Incarnation) -> Self {
-        let incarnations = [(own_index, own_incarnation)].into();
-        Self { quorum, incarnations, requests: VecDeque::new() }
+    /// `own_process` is `None` on a standby, which is no part of a quorum.
+    pub fn new(quorum: usize, own_process: Option<(AuthorityIndex, Incarnation)>) -> Self {
+        Self { quorum, incarnations: own_process.into_iter().collect(), requests: VecDeque::new() }
     }
 
     pub fn add_request(&mut self, nonce: u64) {

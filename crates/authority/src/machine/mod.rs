@@ -287,7 +287,7 @@ impl Authority {
     }
 
     fn is_intake_available(&self) -> bool {
-        self.recovery.is_active()
+        (self.recovery.is_active() || self.recovery.is_in_handover(&self.context, &self.replica))
             && self.replica.heights.is_ledger_current()
             && self.replica.can_append_records(&self.context.limits)
     }

@@ -141,9 +141,6 @@ impl Authority {
                 }
             }
             AuthorityMessage::Certificate(certificate) => {
-                if certificate.header.era <= context.era {
-                    recovery.record_certificate_sender(peer);
-                }
                 if certificate.header.number > replica.heights.get_certified_through() {
                     match certificate.verify(&context.eras) {
                         Ok(certificate) => self.accept_certificate(certificate),
@@ -171,7 +168,7 @@ impl Authority {
             AuthorityMessage::StartCheck { nonce, finalized_round } => {
                 recovery.answer_start_check(context, replica, peer, nonce, finalized_round)
             }
-            AuthorityMessage::StartCheckReply { .. } if !context.is_peer(peer) => {
+            AuthorityMessage::StartCheckReply { .. } if !context.committee.contains(peer) => {
                 recovery.record_standby_reply(peer)
             }
             AuthorityMessage::StartCheckReply { nonce, incarnation, height } => {

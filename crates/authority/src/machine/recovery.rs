@@ -24,6 +24,8 @@ use crate::{
 
 /// A disk whose certified time is older than this may have been reverted.
 const STALE_DISK_AGE: Duration = Duration::from_secs(10);
+/// How long a ready member stays in service without the next era's quorum. The ledger then counts as stalled.
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(super) struct Recovery {
     phase: Phase,
@@ -39,8 +41,8 @@ pub(super) struct Recovery {
     /// The authorities for which the start check after `unfence` does not wait: those that the
     /// operator has named, and the standbys that have answered.
     exempt_authorities: BTreeSet<AuthorityIndex>,
-    /// The members that have sent this process a certificate of a known era.
-    certificate_senders: BTreeSet<AuthorityIndex>,
+    /// Until then, the recovery that a new era has begun interrupts neither readiness nor the intake.
+    handover_deadline: Duration,
     continuity: ContinuityMonitor,
     generate_seed: SeedGenerator,
 }
@@ -51,8 +53,8 @@ enum Phase {
     Checking(StartCheck),
     Fenced,
     Active,
-    /// Has no vote in this era, and no fence.
-    Idle,
+    /// Has no vote in this era, and no fence. A standby has a start check until its store has passed it.
+    Idle(Option<StartCheck>),
 }
 
 enum NonceState {
@@ -79,7 +81,7 @@ impl Recovery {
             min_probe_height: CheckpointNumber::GENESIS,
             certificate_wait: CertificateWait::new(certificate_timeout),
             exempt_authorities: absent_authorities.into_iter().collect(),
-            certificate_senders: BTreeSet::new(),
+            handover_deadline: Duration::ZERO,
             continuity: ContinuityMonitor::new(&context.committee, &BTreeSet::new()),
             generate_seed,
         }
@@ -89,7 +91,7 @@ impl Recovery {
         match self.phase {
             _ if !context.is_listed(context.index) => AuthorityPhase::Retired,
             _ if !context.get_era().is_supported() => AuthorityPhase::UpgradeRequired,
-            Phase::Idle => AuthorityPhase::Standby,
+            Phase::Idle(_) => AuthorityPhase::Standby,
             Phase::OpeningJournal | Phase::Checking(_) => AuthorityPhase::Starting,
             Phase::Fenced => AuthorityPhase::Fenced,
             Phase::Active => AuthorityPhase::Active,
@@ -132,6 +134,13 @@ impl Recovery {
             && matches!(self.nonce_state, NonceState::Stored(write) if replica.log.writes.is_durable(write))
     }
 
+    /// Whether this member was ready in the previous era, and is about to be ready in this one.
+    pub fn is_in_handover(&self, context: &Context, replica: &Replica) -> bool {
+        context.now.monotonic < self.handover_deadline
+            && matches!(self.phase, Phase::Checking(_) | Phase::Active)
+            && !self.is_ready(replica)
+    }
+
     /// Whether this authority would need no more than a start check to vote in the next era.
     pub fn can_enter_era_at_once(&self, context: &Context, replica: &Replica) -> bool {
         self.find_recovery_step(context, replica).is_none()
@@ -140,11 +149,11 @@ impl Recovery {
     pub fn find_recovery_step(&self, context: &Context, replica: &Replica) -> Option<RecoveryStep> {
         Some(match (&self.phase, &self.nonce_state) {
             _ if self.is_ready(replica) => return None,
-            (Phase::Idle, _) if !self.has_honest_certificate_sender(context) => {
-                RecoveryStep::AwaitingCertificates
+            (Phase::Idle(Some(check)), _) if check.find_required_height().is_none() => {
+                RecoveryStep::AwaitingQuorum
             }
-            (Phase::Idle, _) if replica.heights.is_ledger_current() => return None,
-            (Phase::Idle, _) => RecoveryStep::CatchingUp,
+            (Phase::Idle(None), _) if replica.heights.is_ledger_current() => return None,
+            (Phase::Idle(_), _) => RecoveryStep::CatchingUp,
             (Phase::Fenced, _) if !context.is_voter() => RecoveryStep::AwaitingMembership,
             (Phase::OpeningJournal, _) => RecoveryStep::AwaitingQuorum,
             (Phase::Checking(check), _) => match self.find_required_height(context, replica, check)
@@ -245,6 +254,9 @@ impl Recovery {
         has_reported_readiness: bool,
     ) {
         let skips_wait = self.is_confirmed_active() || has_reported_readiness;
+        if self.is_ready(replica) {
+            self.handover_deadline = context.now.monotonic + HANDOVER_TIMEOUT;
+        }
         self.continuity = ContinuityMonitor::new(&context.committee, &replica.connected);
         self.fence_requests.retain(|&signer, _| context.committee.contains(signer));
         self.renew_nonce(context);
@@ -256,7 +268,7 @@ impl Recovery {
                 }
             }
             Phase::OpeningJournal | Phase::Fenced => {}
-            Phase::Checking(_) | Phase::Active | Phase::Idle => self.begin_start_check(context),
+            Phase::Checking(_) | Phase::Active | Phase::Idle(_) => self.begin_start_check(context),
         }
         if skips_wait {
             self.certificate_wait.skip_wait(context.now.monotonic);
@@ -265,11 +277,14 @@ impl Recovery {
     }
 
     fn begin_start_check(&mut self, context: &Context) {
+        let quorum = context.committee.quorum();
         if !context.is_voter() {
-            self.phase = Phase::Idle;
+            let needs_check = context.get_era().is_standby(context.index)
+                && !matches!(self.phase, Phase::Active | Phase::Idle(None));
+            self.phase = Phase::Idle(needs_check.then(|| StartCheck::new(quorum, None)));
             return;
         }
-        let check = StartCheck::new(context.committee.quorum(), context.index, self.nonce.body);
+        let check = StartCheck::new(quorum, Some((context.index, self.nonce.body)));
         self.phase = Phase::Checking(check);
         self.certificate_wait.begin_check(context.now);
     }
@@ -305,6 +320,7 @@ impl Recovery {
     /// Recovers as after a restart, because this process may be an old memory image.
     fn restart_recovery(&mut self, context: &mut Context, replica: &Replica) {
         self.continuity.reset_tracking();
+        self.handover_deadline = Duration::ZERO;
         tracing::info!("repeating the start check after losing the connections to the authorities");
         self.renew_nonce(context);
         if matches!(self.phase, Phase::Checking(_) | Phase::Active) {
@@ -336,7 +352,7 @@ impl Recovery {
 
     fn send_recovery_requests(&mut self, context: &mut Context, replica: &Replica) {
         if !context.is_voter() {
-            return;
+            return self.send_start_check(context, replica);
         }
         if let NonceState::Unordered = self.nonce_state {
             context.broadcast_message(AuthorityMessage::Fence(self.nonce));
@@ -365,10 +381,12 @@ impl Recovery {
     fn send_start_check(&mut self, context: &mut Context, replica: &Replica) {
         let (height, finalized_round) =
             (replica.heights.get_reported_height(), replica.log.get_finalized_round());
-        let Phase::Checking(check) = &mut self.phase else { return };
+        let (Phase::Checking(check) | Phase::Idle(Some(check))) = &mut self.phase else { return };
         let nonce = context.rng.random();
         check.add_request(nonce);
-        check.record_reply(context.index, nonce, self.nonce.body, height);
+        if context.is_voter() {
+            check.record_reply(context.index, nonce, self.nonce.body, height);
+        }
         let create_request = || AuthorityMessage::StartCheck { nonce, finalized_round };
         context.broadcast_message(create_request());
         // A standby may be the only one that holds the certificate which closed this era.
@@ -398,17 +416,6 @@ impl Recovery {
             .send_message(sender, AuthorityMessage::StartCheckReply { nonce, incarnation, height });
     }
 
-    pub fn record_certificate_sender(&mut self, sender: AuthorityIndex) {
-        self.certificate_senders.insert(sender);
-    }
-
-    /// A standby has no start check. It learns how far the ledger is from the members' certificates.
-    fn has_honest_certificate_sender(&self, context: &Context) -> bool {
-        let members =
-            self.certificate_senders.iter().filter(|&&sender| context.committee.contains(sender));
-        members.count() > context.committee.max_faulty()
-    }
-
     pub fn record_standby_reply(&mut self, sender: AuthorityIndex) {
         self.exempt_authorities.insert(sender);
     }
@@ -426,7 +433,7 @@ impl Recovery {
         incarnation: Incarnation,
         height: CheckpointNumber,
     ) {
-        if let Phase::Checking(check) = &mut self.phase {
+        if let Phase::Checking(check) | Phase::Idle(Some(check)) = &mut self.phase {
             check.record_reply(sender, nonce, incarnation, height);
             if check.is_request_due() {
                 self.send_start_check(context, replica);
@@ -492,6 +499,10 @@ impl Recovery {
             self.certificate_wait.record_quorum(context.now, is_disk_stale);
             self.continuity.start_tracking();
         }
+        if let Phase::Idle(check) = &mut self.phase {
+            let stored_through = replica.heights.stored_through;
+            check.take_if(|it| it.find_required_height().is_some_and(|it| it <= stored_through));
+        }
         let can_vote = match &self.phase {
             Phase::Checking(check) => {
                 replica.heights.stored_through >= context.get_era_base()
@@ -500,7 +511,7 @@ impl Recovery {
                         .is_ok_and(|height| has_reached(replica, height))
             }
             Phase::Fenced => matches!(self.nonce_state, NonceState::Stored(_)),
-            Phase::OpeningJournal | Phase::Active | Phase::Idle => false,
+            Phase::OpeningJournal | Phase::Active | Phase::Idle(_) => false,
         };
         if can_vote {
             self.enter_active_phase(context, replica, engine);

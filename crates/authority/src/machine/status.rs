@@ -32,6 +32,7 @@ pub(super) fn create_status(
     AuthorityStatus {
         phase: recovery.get_phase(context),
         recovery_step: recovery.find_recovery_step(context, replica),
+        is_in_handover: recovery.is_in_handover(context, replica),
         era: context.era,
         era_change: era_changes.get_status(context.now.monotonic),
         epoch: head.get_child_epoch().saturating_sub(context.era.to_first_epoch()),

@@ -8,6 +8,7 @@ use quorumsync_types::{testing::TestLedger, *};
 use crate::{
     fixture::{Node, OWN, collect_actions, collect_sent},
     peers::{Peers, START_MS},
+    recovery::create_ready_node,
 };
 
 fn approve_era(peers: &Peers, next: EraDescriptor) -> ApprovedEraChange {
@@ -260,7 +261,13 @@ fn authority_without_a_vote_answers_no_probe_and_takes_no_update() {
             assert_eq!(node.wait_for_results(id), [Err(Rejection::Unavailable)]);
             node.advance_ms(1_000);
             assert_eq!((node.get_status().phase, node.probe_height()), (expected, None));
-            assert_eq!((node.iter_sent().count(), node.list_engine_starts()), (0, Vec::new()));
+            // Only a restarted standby asks for the members' heights.
+            let checks = collect_sent!(node, AuthorityMessage::StartCheck { .. } => ());
+            assert!(checks.is_empty() || expected == AuthorityPhase::Standby);
+            assert_eq!(
+                (node.iter_sent().count(), node.list_engine_starts()),
+                (checks.len(), Vec::new())
+            );
             node = node.restart();
             node.open_intact_journal();
         }
@@ -268,19 +275,42 @@ fn authority_without_a_vote_answers_no_probe_and_takes_no_update() {
 }
 
 #[test]
-fn restarted_standby_is_ready_only_after_certificates_from_more_than_f_members() {
+fn restarted_standby_is_ready_only_at_the_heights_of_a_quorum() {
     let mut node = Node::new();
     let next = node.peers.ledger.describe_era(&[1, 2, 3, 4], &[0]);
     close_era(&mut node, next);
     let mut node = node.restart();
     node.open_intact_journal();
     let known = node.peers.ledger.certify(node.disk.store.last().unwrap().0.header);
-    let later = Certificate { header: known.header.with_era(EraNumber(2), None), ..known.clone() };
-    for (sender, certificate) in [(1, &known), (2, &later), (3, &known)] {
-        assert_eq!(node.get_status().recovery_step, Some(RecoveryStep::AwaitingCertificates));
-        node.receive_from(sender, AuthorityMessage::Certificate(certificate.clone().into()));
+    let stored = known.header.number.0;
+    for sender in 1..=4 {
+        node.receive_from(sender, AuthorityMessage::Certificate(known.clone().into()));
     }
+    node.answer_start_check(&[(1, stored), (2, stored)]);
+    assert_eq!(node.get_status().recovery_step, Some(RecoveryStep::AwaitingQuorum));
+    node.answer_start_check(&[(3, stored + 1), (1, stored), (2, stored)]);
+    assert_eq!(node.get_status().recovery_step, Some(RecoveryStep::CatchingUp));
+    // A single member's height may be false.
+    node.answer_start_check(&[(4, stored)]);
+    node.advance_ms(500);
+    node.answer_start_check(&[(1, stored), (2, stored), (4, stored)]);
     assert_eq!(node.get_status().recovery_step, None);
+}
+
+#[test]
+fn ready_member_stays_ready_and_takes_updates_for_the_first_seconds_of_a_handover() {
+    let mut node = create_ready_node();
+    let next = node.peers.ledger.describe_era(&[0, 1, 2, 3], &[]);
+    close_era(&mut node, next);
+    for (is_ready, expected) in [(true, Ok(())), (false, Err(Rejection::Unavailable))] {
+        let status = node.get_status();
+        assert_eq!((status.phase, node.probe_height()), (AuthorityPhase::Starting, None));
+        assert_eq!(status.describe_inactivity().is_none(), is_ready);
+        let updates = node.peers.create_updates(1);
+        let id = node.submit_updates(1, &updates);
+        assert_eq!(node.wait_for_results(id), [expected]);
+        node.advance_ms(5_000);
+    }
 }
 
 #[test]

@@ -132,7 +132,7 @@ impl Operator {
         self.run_command(&format!("era approve {name} --key ../authority-{index}/node.key"))
     }
 
-    fn change_era(&mut self, options: &str, joiners: &[u16]) -> String {
+    pub fn change_era(&mut self, options: &str, joiners: &[u16]) -> String {
         let (name, _) = self.propose_change(options).unwrap();
         for &index in self.members.iter().chain(joiners) {
             self.approve_change(&name, index).unwrap();

@@ -18,6 +18,7 @@ mod fork;
 mod freshness;
 mod genesis;
 mod genesis_keys;
+mod handover_requests;
 mod health;
 mod history;
 mod http_framing;

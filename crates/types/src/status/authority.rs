@@ -13,6 +13,9 @@ pub struct AuthorityStatus {
     /// What this start still waits for; null once it has stored a checkpoint that holds its nonce.
     /// Until then, an authority whose disk is old counts among the f faulty ones.
     pub recovery_step: Option<RecoveryStep>,
+    /// Whether `recovery_step` is only that of a new era. The authority then stays ready and takes updates.
+    #[serde(default)]
+    pub is_in_handover: bool,
     /// The newest era that this authority knows.
     #[serde(default)]
     pub era: EraNumber,
@@ -66,6 +69,7 @@ impl AuthorityStatus {
             AuthorityPhase::UpgradeRequired => {
                 return Some(format!("this release lacks the rules of era {}", self.era));
             }
+            _ if self.is_in_handover => return None,
             AuthorityPhase::Standby => "standby",
             AuthorityPhase::Starting => "starting",
             AuthorityPhase::Fenced => "fenced",
