@@ -63,13 +63,21 @@ groups:
           runbook: docs/runbook.md#lost-quorum
 
       - alert: QuorumsyncQuorumAtRisk
+        # Standbys and retired authorities count on neither side, also for a day after they have stopped.
         expr: |
-          (count(group by (instance) (quorumsync_authority_is_active{job="quorumsync-authority"} == 1)) or vector(0))
-            <= floor(2 * count(group by (instance) (up{job="quorumsync-authority"})) / 3) + 1
+          (
+            count(group by (instance) (
+              quorumsync_authority_is_active{job="quorumsync-authority"} == 1
+                unless on (job, instance) quorumsync_authority_is_member == 0
+            )) or vector(0)
+          ) <= floor(2 * count(group by (instance) (
+            up{job="quorumsync-authority"}
+              unless on (job, instance) last_over_time(quorumsync_authority_is_member[1d]) == 0
+          )) / 3) + 1
         for: 2m
         labels: { severity: critical }
         annotations:
-          summary: "Only {{ $value }} authorities are ready, so the quorum survives no further failure."
+          summary: "Only {{ $value }} members are ready, so the quorum survives no further failure."
           runbook: docs/runbook.md#lost-quorum
 
       - alert: QuorumsyncNodeDown

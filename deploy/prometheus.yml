@@ -58,7 +58,8 @@ scrape_configs:
           slow_requests)_total;|\
           quorumsync_source_archive_(bytes_read_total|failures_total|last_checkpoint);|\
           quorumsync_era_(first_checkpoint|members|number|quorum|rules_version|standbys);|\
-          quorumsync_authority_(era|era_change_(expires_at_ms|ready_members|required_ready_count)|excluded_leaders);|\
+          quorumsync_authority_(era|era_change_(expires_at_ms|ready_members|required_ready_count)|excluded_leaders|\
+          is_in_handover|is_member);|\
           quorumsync_sync_(conflicting_era|probes_relayed_total|relayed_probes_late_total);|\
           quorumsync_disk_(available_bytes|time_until_full_s|used_bytes);|\
           quorumsync_(dropped_log_line_count|is_ready|lag_ms|problems|stored_through|warnings|watermark);|\

@@ -33,6 +33,7 @@ HEALTHY_AUTHORITY: Metrics = HEALTHY_NODE | {
     "authority_is_active": (1, 0),
     "authority_is_clock_skewed": (0, 0),
     "authority_is_disk_full": (0, 0),
+    "authority_is_member": (1, 0),
 }
 AUTHORITIES = [f"authority-{index}" for index in range(7)]
 MIRRORS = ["mirror-0"]
@@ -149,6 +150,20 @@ def test_faulty_nodes_cannot_silence_alerts_about_others(
     for node in [*faulty_authorities, "mirror-1"]:
         series |= create_false_series(node)
     check_alerts(tmp_path, series, expected, "|".join(expected))
+
+
+def test_standbys_neither_hide_nor_cause_a_quorum_at_risk(tmp_path: Path) -> None:
+    standbys, is_member = AUTHORITIES[4:], "authority_is_member"
+    series = create_fleet_series(standbys, {is_member: (0, 0)})
+    one_down = {key: value for key, value in series.items() if AUTHORITIES[0] not in key}
+    check_alerts(
+        tmp_path, one_down | create_series(AUTHORITIES[0], DOWN), ["QuorumAtRisk"], "QuorumAtRisk"
+    )
+    for node in standbys:
+        series[format_series(node, "up")] = f"1 0+0x{SAMPLE_COUNT}"
+        series[format_series(node, "authority_is_active")] = "1 stale"
+        series[format_series(node, is_member)] = "0 stale"
+    check_alerts(tmp_path, series, [], "QuorumAtRisk")
 
 
 def test_node_in_a_crash_loop_is_down(tmp_path: Path) -> None:

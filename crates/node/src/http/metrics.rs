@@ -51,6 +51,8 @@ fn encode_metrics(status: &StatusReply) -> Result<String, fmt::Error> {
     fields["is_ready"] = status.is_ready().into();
     if status.authority.is_some() {
         fields["authority"]["is_active"] = status.is_ready().into();
+        let mut members = status.era.iter().flat_map(|era| &era.members);
+        fields["authority"]["is_member"] = members.any(|&index| status.node == index.into()).into();
     }
     encode_fields(&fields, |kind| status.has_problem(kind))
 }
