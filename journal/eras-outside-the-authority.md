@@ -61,3 +61,16 @@ One run each, of a build of the `dev` profile, on 32 cores that other builds sha
 | 13 of 40 authorities replaced at once, 5 updates/s, no added delay | 0.88 s | passes |
 | The same at 200 updates/s and 50 ms between zones | not reached | fails: 1% of reads are `current`. So does a run without any handover (23%), whose mirrors wait for a core 91% of the time. It needs a quiet machine |
 | `make test-upgrade` | | 848 transfers and 848 verified `current` reads during the upgrade and the rollback; none fails |
+
+## Requests during a handover
+
+The first version counted on the library's retries. A client with one URL, such as a load balancer, saw four kinds of failure at each handover.
+
+| Failure | Cause | Now |
+|---|---|---|
+| Every member failed `/readyz` at the same instant, and refused updates | Entering an era counts as a start | A member that was ready stays so for 5 s. Its disk cannot have become old, and its stream never depended on the start check. It still answers no probe before the check |
+| A read with a nonce got 503 | Its statements were of the closed era | The mirror repeats the read with the same nonce |
+| A `current` read got `behind` if the pause exceeded 1 s | The usual timeout | A read that meets the closing checkpoint waits 2 s more |
+| A restarted standby was ready a checkpoint or two below what was certified before its start | It trusted certificates from f + 1 members, which may be old, and tolerated its builder's lag | It runs the start check against a quorum. A quorum of certificates would not do, since a signer of k can still be sending k - 1 |
+
+A promoted standby is still not ready until a checkpoint holds its nonce, because its disk may be that of a member.

@@ -41,5 +41,5 @@ mirror's memory rose from 590 to 760 MiB, and was back within 50 s of the last r
 
 ## What remains
 
-Three clients at different checkpoints evict each other's states. A checkpoint that is a whole history interval from its snapshot was
-not timed. The client verifies a certificate for each 1,000 balances, on one thread. History pages still have no proof.
+A checkpoint that is a whole history interval from its snapshot was
+not timed. The client verifies a certificate for each 1,000 balances, on one thread.

@@ -76,12 +76,12 @@ pub(crate) fn check_era(
     Err(ApiError::new(ErrorCode::Behind, message))
 }
 
-/// Repeats a failed `read` if `eras` grew meanwhile, as through a concurrent read. An honest answer of
-/// the era that has just closed is then refused, which must not count against its mirror.
-pub(crate) async fn repeat_after_handover<T, F: Future<Output = Result<T, ClientError>>>(
+/// Repeats a failed `read` if `eras` grew meanwhile. An honest answer or freshness proof of the era that
+/// has just closed is then refused, which is the fault of neither the mirror nor its client.
+pub async fn repeat_after_handover<T, E, F: Future<Output = Result<T, E>>>(
     eras: &EraTable,
     read: impl Fn() -> F,
-) -> Result<T, ClientError> {
+) -> Result<T, E> {
     loop {
         let known = eras.get_current().number();
         let result = read().await;

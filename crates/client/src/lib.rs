@@ -29,6 +29,7 @@ mod verified_reads;
 mod watermarks;
 
 pub use era_file::*;
+pub use eras::repeat_after_handover;
 pub use error::*;
 pub use mirrors::*;
 pub use node::*;

@@ -147,14 +147,16 @@ impl MirrorClient {
             let query = query.with_consistency(consistency);
             NodeClient::get_verified_history(mirror, account, query, eras)
         };
-        // No proof covers the page's own checkpoint.
-        self.read_monotonically(query.to_consistency()?, false, read, |reply| &reply.context).await
+        let consistency = query.to_consistency()?;
+        // Only a freshness proof covers the page's own checkpoint.
+        let is_verified = consistency.label() == ConsistencyLabel::Current;
+        self.read_monotonically(consistency, is_verified, read, |reply| &reply.context).await
     }
 
     /// Returns the first successful result of `read`, which may run on several mirrors at once. If
     /// all fail, a transient error takes precedence, since the caller may then repeat the read.
     ///
-    /// A 400 or 404 may be a lie, so the read still waits for each slow mirror, but not for a hung one.
+    /// A 400, 404 or 410 may be a lie, so the read still waits for each slow mirror, but not for a hung one.
     pub async fn read_any<'a, T, F: Future<Output = Result<T, ClientError>>>(
         &'a self,
         read: impl Fn(&'a NodeClient) -> F,
@@ -196,7 +198,7 @@ impl MirrorClient {
                             continue;
                         };
                         self.log_failure(&self.mirrors[order[rank]], &error);
-                        if matches!(error.code().map(ErrorCode::http_status), Some(400 | 404)) {
+                        if matches!(error.code().map(ErrorCode::http_status), Some(400 | 404 | 410)) {
                             refused.cancel();
                         }
                         errors.push(error);

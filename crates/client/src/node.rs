@@ -3,9 +3,7 @@
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use quorumsync_types::{
-    AccountId, CheckpointNumber, ChunkPosition, EraTable, UpdateId, require_match,
-};
+use quorumsync_types::{AccountId, CheckpointNumber, ChunkPosition, UpdateId};
 use reqwest::{
     Method, RequestBuilder, Response, Url,
     header::{AUTHORIZATION, HeaderValue},
@@ -155,21 +153,8 @@ impl NodeClient {
         query: HistoryQuery,
     ) -> Result<HistoryReply, ClientError> {
         let request = self.build_request(Method::GET, &format!("v1/accounts/{account}/history"));
-        let limits = if query.proof { ReplyLimits::PROVEN_PAGE } else { ReplyLimits::PAGE };
+        let limits = if query.needs_proof() { ReplyLimits::PROVEN_PAGE } else { ReplyLimits::PAGE };
         fetch_json(request.query(&query), limits).await
-    }
-
-    /// Like [`Self::get_history`], with the checks of [`HistoryReply::verify`].
-    pub async fn get_verified_history(
-        &self,
-        account: AccountId,
-        query: HistoryQuery,
-        eras: &EraTable,
-    ) -> Result<HistoryReply, ClientError> {
-        let reply = self.get_history(account, HistoryQuery { proof: true, ..query }).await?;
-        require_match(reply.account == account, "the request", reply.context.checkpoint)?;
-        self.verify_in_any_era(eras, || reply.verify(query, eras)).await?;
-        Ok(reply)
     }
 
     pub(crate) async fn open_stream(&self, query: &StreamQuery) -> Result<Response, ClientError> {

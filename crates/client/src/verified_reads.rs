@@ -10,8 +10,8 @@ use quorumsync_types::{
 use crate::{
     ClientError, NodeClient,
     api::{
-        ApiError, BalancesReply, Consistency, ErrorCode, FreshnessProof, ReadContext, UpdateReply,
-        UpdateStatus,
+        ApiError, BalancesReply, Consistency, ErrorCode, FreshnessProof, HistoryQuery,
+        HistoryReply, ReadContext, UpdateReply, UpdateStatus,
     },
     eras::{check_era, repeat_after_handover},
 };
@@ -116,6 +116,30 @@ impl NodeClient {
         }
         self.verify_absence(id, context.checkpoint, eras).await?;
         Ok(reply)
+    }
+
+    /// Like [`Self::get_history`], with the checks of [`HistoryReply::verify`]. A `current` read carries a
+    /// new nonce, and also proves that the page's checkpoint is certified and the latest.
+    pub async fn get_verified_history(
+        &self,
+        account: AccountId,
+        query: HistoryQuery,
+        eras: &EraTable,
+    ) -> Result<HistoryReply, ClientError> {
+        let read_page = || async {
+            let consistency = add_nonce(query.to_consistency()?);
+            let query = HistoryQuery { proof: true, ..query.with_consistency(consistency) };
+            let reply = self.get_history(account, query).await?;
+            require_match(reply.account == account, "the request", reply.context.checkpoint)?;
+            self.verify_in_any_era(eras, || reply.verify(query, eras)).await?;
+            if let Consistency::Fresh(_) = consistency {
+                let header = self.verify_context(&reply.context, eras).await?;
+                self.verify_freshness(reply.freshness.as_ref(), &header, consistency, eras)?;
+                self.verify_consistency(&reply.context, consistency, eras).await?;
+            }
+            Ok(reply)
+        };
+        repeat_after_handover(eras, read_page).await
     }
 
     /// Like [`Self::get_checkpoint`], but verifies the reply, and that it is for `number`.

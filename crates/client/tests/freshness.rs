@@ -110,3 +110,32 @@ async fn not_found_at_an_old_checkpoint_is_refused() {
     assert_eq!(read_update(OLD).await.unwrap().status, UpdateStatus::NotFound);
     assert_refused(read_update(LATEST).await, "is stale");
 }
+
+#[tokio::test]
+async fn history_page_at_an_old_checkpoint_is_refused() {
+    let header = CheckpointHeader { number: OLD, ..LEDGER.genesis.to_header() };
+    let checkpoint = create_checkpoint_reply(&LEDGER, header, Vec::new());
+    let context = ReadContext::new(&checkpoint.header, ConsistencyLabel::Current);
+    let read_history = async |latest: Option<CheckpointNumber>| {
+        let create_page = async move |Query(HistoryQuery { nonce, .. })| {
+            let query = ReadQuery { nonce, ..ReadQuery::default() };
+            Json(HistoryReply {
+                context,
+                account: AccountId(0),
+                entries: Vec::new(),
+                proofs: Vec::new(),
+                has_more: false,
+                next: HistoryCursor((LATEST, 0)),
+                freshness: latest.and_then(|latest| prove_freshness(&LEDGER, query, latest)),
+            })
+        };
+        let router = Router::new()
+            .route("/v1/accounts/0/history", get(create_page))
+            .route("/v1/checkpoints/1", get(Json(checkpoint.clone())));
+        let mirror = start_mirror(router).await;
+        mirror.get_verified_history(AccountId(0), HistoryQuery::default(), &LEDGER.eras).await
+    };
+    assert_eq!(read_history(Some(OLD)).await.unwrap().context.checkpoint, OLD);
+    assert_refused(read_history(Some(LATEST)).await, "is stale");
+    assert_refused(read_history(None).await, "the reply has none");
+}

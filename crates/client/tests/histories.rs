@@ -74,6 +74,7 @@ impl Deposits {
             proofs: vec![Base64::from_value(&proof)],
             has_more: next.0.0 <= self.last,
             next,
+            freshness: None,
         }
     }
 
@@ -178,8 +179,9 @@ async fn verified_history_refuses_a_page_that_repeats_a_deposit() {
     let replay_first_page: AlterPage =
         |_, page| *page = Deposits::new(4, 3, 0).create_page(HistoryQuery::default());
     let (mirror, eras) = (deposits.start_mirror(replay_first_page).await, &deposits.ledger.eras);
-    let page = mirror.get_verified_history(ACCOUNT, HistoryQuery::default(), eras).await.unwrap();
-    let query = HistoryQuery { cursor: Some(page.next), ..HistoryQuery::default() };
+    let query = HistoryQuery { at_least: Some(4), ..HistoryQuery::default() };
+    let page = mirror.get_verified_history(ACCOUNT, query, eras).await.unwrap();
+    let query = HistoryQuery { cursor: Some(page.next), ..query };
     let result = mirror.get_verified_history(ACCOUNT, query, eras).await;
     assert!(matches!(result, Err(ClientError::Verification(_))), "{result:?}");
 }

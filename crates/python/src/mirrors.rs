@@ -9,8 +9,8 @@ use pyo3::{
 use quorumsync_client::{
     ClientError,
     api::{
-        AccountList, ApiError, Consistency, ConsistencyLabel, ErrorCode, HistoryOrder,
-        HistoryQuery, ReadContext, StreamQuery, Timestamp,
+        AccountList, ApiError, Consistency, ConsistencyLabel, ErrorCode, HistoryQuery, ReadContext,
+        StreamQuery, Timestamp,
     },
     proof_file::{ProofLine, ProvenCheckpoint},
 };
@@ -140,15 +140,7 @@ impl MirrorClient {
         order: &str,
         at_least: Option<u64>,
     ) -> Record<'py> {
-        let order = Some(match order {
-            "asc" => HistoryOrder::Asc,
-            "desc" => HistoryOrder::Desc,
-            _ => {
-                return Err(create_value_error(format!(
-                    "order is {order:?}, expected asc or desc"
-                )));
-            }
-        });
+        let order = Some(order.parse().map_err(create_value_error)?);
         let cursor = cursor.map(str::parse).transpose().map_err(create_value_error)?;
         let query = HistoryQuery { cursor, limit, order, at_least, ..HistoryQuery::default() };
         let page = self.run_read(py, || {

@@ -8,6 +8,7 @@ mod fleet_summary;
 mod genesis;
 mod key;
 mod node;
+mod options;
 mod read;
 mod sign;
 mod source;
@@ -25,7 +26,7 @@ use clap::Subcommand;
 use futures::FutureExt;
 pub use node::get_exit_code;
 use quorumsync_node::HttpDrain;
-use quorumsync_types::UpdateId;
+use quorumsync_types::{AccountId, UpdateId};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::block_in_place;
 
@@ -49,6 +50,15 @@ pub enum Command {
     Update {
         /// The update's ID, as `submit` printed it
         id: UpdateId,
+        #[command(flatten)]
+        options: read::Options,
+    },
+    /// Read one page of the updates that an account paid, and the applied transfers that it received
+    History {
+        /// The account's number
+        account: AccountId,
+        #[command(flatten)]
+        page: read::PageOptions,
         #[command(flatten)]
         options: read::Options,
     },
@@ -102,6 +112,7 @@ impl Command {
             Self::Submit(arguments) => arguments.run().await,
             Self::Balance { accounts, options } => options.print_balances(&accounts).await,
             Self::Update { id, options } => options.print_update(id).await,
+            Self::History { account, page, options } => options.print_history(account, page).await,
             Self::Stream(arguments) => arguments.run().await,
             Self::Status(arguments) => arguments.run().await,
             Self::Evidence(command) => command.run().await,

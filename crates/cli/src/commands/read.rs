@@ -1,4 +1,4 @@
-//! `balance` and `update`.
+//! `balance`, `update` and `history`.
 
 use std::{
     io::{BufWriter, Write, stdout},
@@ -9,17 +9,16 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use quorumsync_client::{
-    MirrorClient, Url,
-    api::{Consistency, ConsistencyLabel, ReadContext, Timestamp, UpdateStatus},
+use quorumsync_client::api::{
+    Consistency, ConsistencyLabel, HistoryCursor, HistoryOrder, HistoryQuery, HistoryRecord,
+    OperationRecord, ReadContext, Timestamp, UpdateStatus,
 };
 use quorumsync_node::files::open_ledger;
 use quorumsync_types::{AccountId, CheckpointNumber, EraTable, Nonce, UpdateId, read_unix_ms};
 use serde::Serialize;
 use serde_json::Value;
 
-use super::print_json;
-use crate::node_url::NodeUrlParser;
+use super::{options::Mirrors, print_json};
 
 /// Bounds the memory of `balance` to about 1 GiB without `--json`.
 const MAX_ACCOUNTS: usize = 1 << 24;
@@ -32,24 +31,16 @@ pub fn parse_account_range(text: &str) -> Result<RangeInclusive<u64>> {
 }
 
 #[derive(clap::Args)]
-pub struct Mirrors {
-    /// The mirrors' URLs, separated by commas; the next answers when one fails, lies or is slow
-    #[arg(
-        long = "mirror",
-        env = "QUORUMSYNC_MIRROR",
-        hide_env_values = true,
-        value_parser = NodeUrlParser,
-        value_name = "URLS",
-        value_delimiter = ',',
-        required = true
-    )]
-    urls: Vec<Url>,
-}
-
-impl Mirrors {
-    pub fn connect(&self) -> Result<MirrorClient> {
-        Ok(MirrorClient::new(self.urls.clone())?)
-    }
+pub struct PageOptions {
+    /// The `next` of an earlier page, or CHECKPOINT-0 [default: the oldest entry, or with desc the newest]
+    #[arg(long)]
+    cursor: Option<HistoryCursor>,
+    /// `asc` for the oldest entry first, or `desc`
+    #[arg(long, default_value = "asc")]
+    order: HistoryOrder,
+    /// The most entries, from 1 to 1,000
+    #[arg(long, default_value_t = 100)]
+    limit: usize,
 }
 
 #[derive(clap::Args)]
@@ -100,7 +91,7 @@ impl Options {
             None => mirrors.get_balances(accounts, consistency).await?,
         };
         if self.json {
-            return print_json(&self.convert_to_json(&reply, &reply.context)?);
+            return print_json(&self.convert_to_json(&reply, &reply.context, &[])?);
         }
         self.print_context(&reply.context)?;
         let mut output = BufWriter::new(stdout());
@@ -124,7 +115,7 @@ impl Options {
             None => mirrors.get_update(id, consistency).await?,
         };
         if self.json {
-            return print_json(&self.convert_to_json(&reply, &reply.context)?);
+            return print_json(&self.convert_to_json(&reply, &reply.context, &[])?);
         }
         self.print_context(&reply.context)?;
         let suffix = if self.verify { " (verified)" } else { "" };
@@ -149,6 +140,49 @@ impl Options {
             writeln!(stdout(), "opened account {account}")?;
         }
         Ok(())
+    }
+
+    pub async fn print_history(self, account: AccountId, page: PageOptions) -> Result<()> {
+        ensure!(
+            self.as_of.is_none() && self.at.is_none(),
+            "history takes neither --as-of nor --at; use --cursor, or `export statement` for a period"
+        );
+        let (mirrors, PageOptions { cursor, order, limit }) = (self.mirrors.connect()?, page);
+        let (order, limit) = (Some(order), Some(limit));
+        let query = HistoryQuery { cursor, order, limit, ..HistoryQuery::default() };
+        let query = query.with_consistency(self.get_consistency());
+        let reply = match self.load_eras()? {
+            Some(eras) => mirrors.get_verified_history(account, query, &eras).await?,
+            None => mirrors.get_history(account, query).await?,
+        };
+        let ReadContext { checkpoint, consistency, .. } = reply.context;
+        let is_current = consistency == ConsistencyLabel::Current;
+        if self.json {
+            let mut fields = vec!["balance_after", "has_more", "next"];
+            if !is_current {
+                fields.extend(["checkpoint", "checkpoint_digest", "timestamp_ms"]);
+            }
+            return print_json(&self.convert_to_json(&reply, &reply.context, &fields)?);
+        }
+        let mut output = BufWriter::new(stdout());
+        if is_current {
+            self.print_context(&reply.context)?;
+        } else {
+            writeln!(output, "checkpoint {checkpoint} ({consistency})")?;
+        }
+        for entry in &reply.entries {
+            writeln!(output, "{}", describe_entry(entry))?;
+        }
+        if self.verify {
+            writeln!(
+                output,
+                "verified: each entry. Not verified: the balances, and that no entry is missing; \
+                 `export statement` checks the sums"
+            )?;
+        }
+        let label = if reply.has_more { "more entries follow" } else { "no more entries" };
+        writeln!(output, "{label}; next --cursor {}", reply.next)?;
+        Ok(output.flush()?)
     }
 
     fn get_consistency(&self) -> Consistency {
@@ -187,18 +221,35 @@ impl Options {
         Ok(())
     }
 
-    /// With `--verify`, adds the list of the fields that no proof covers.
-    fn convert_to_json(&self, reply: &impl Serialize, context: &ReadContext) -> Result<Value> {
+    /// With `--verify`, adds the list of the fields that no proof covers: `own_fields`, and those of `context`.
+    fn convert_to_json(
+        &self,
+        reply: &impl Serialize,
+        context: &ReadContext,
+        own_fields: &[&str],
+    ) -> Result<Value> {
         let mut output = serde_json::to_value(reply)?;
         if self.verify {
             let fields = [
                 is_label_unproved(context).then_some("consistency"),
                 context.oldest_checkpoint.map(|_| "oldest_checkpoint"),
             ];
-            output["unverified_fields"] = fields.into_iter().flatten().collect();
+            output["unverified_fields"] =
+                fields.iter().flatten().chain(own_fields).copied().collect();
         }
         Ok(output)
     }
+}
+
+fn describe_entry(HistoryRecord { update, timestamp_ms, balance_after }: &HistoryRecord) -> String {
+    let operation = match update.operation {
+        OperationRecord::Transfer { payee, amount } => {
+            format!("{} from {} to {payee}", amount.0, update.payer)
+        }
+        OperationRecord::OpenAccount { key } => format!("open an account for {key}"),
+    };
+    let time = Timestamp(*timestamp_ms).to_rfc3339();
+    format!("{time} {}: {operation}, {}, balance {}", update.id, update.outcome, balance_after.0)
 }
 
 /// A freshness proof covers `current`, and the other labels follow from the checkpoint's number.

@@ -13,7 +13,7 @@ use quorumsync_client::{
 use quorumsync_node::files::open_ledger;
 use quorumsync_types::{AccountId, CheckpointNumber};
 
-use super::read::Mirrors;
+use super::options::Mirrors;
 
 #[derive(clap::Args)]
 pub struct Arguments {

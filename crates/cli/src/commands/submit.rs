@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
-use quorumsync_client::{Client, MirrorClient, Receipt, RetryPolicy, Url};
+use quorumsync_client::{Client, MirrorClient, Receipt, RetryPolicy};
 use quorumsync_node::files::open_ledger;
 use quorumsync_types::{
     AccountId, CheckpointNumber, EraTable, Operation, Outcome, UpdateId, read_unix_ms,
@@ -15,8 +15,10 @@ use quorumsync_types::{
 use serde_json::json;
 use tokio::time::timeout;
 
-use super::sign::{UpdateArguments, read_signed_update};
-use crate::node_url::NodeUrlParser;
+use super::{
+    options::Authorities,
+    sign::{UpdateArguments, read_signed_update},
+};
 
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(30);
 /// An authority still returns the receipt of a saved update that has expired.
@@ -32,17 +34,8 @@ pub struct Arguments {
     /// The ledger's genesis file
     #[arg(long, env = "QUORUMSYNC_GENESIS", value_name = "FILE")]
     genesis: PathBuf,
-    /// The authorities' URLs, separated by commas
-    #[arg(
-        long,
-        env = "QUORUMSYNC_AUTHORITIES",
-        hide_env_values = true,
-        value_parser = NodeUrlParser,
-        value_name = "URLS",
-        value_delimiter = ',',
-        required = true
-    )]
-    authorities: Vec<Url>,
+    #[command(flatten)]
+    authorities: Authorities,
     /// Print the receipt as JSON
     #[arg(long)]
     json: bool,
@@ -66,7 +59,7 @@ impl Arguments {
         let ttl_ms = id.expires_at_ms.saturating_sub(read_unix_ms());
         let ttl = Duration::from_millis(ttl_ms.min(genesis.parameters.max_ttl_ms));
         let policy = RetryPolicy { timeout: ttl.max(min_timeout), ..RetryPolicy::default() };
-        let client = Client::new(&genesis, self.authorities.clone())?;
+        let client = Client::new(&genesis, self.authorities.urls.clone())?;
         let client = client.with_eras(eras.clone()).with_retry_policy(policy);
         let Receipt { digest, checkpoint, outcome, .. } =
             client.submit(&[update]).await.remove(0)?;
@@ -98,7 +91,7 @@ impl Arguments {
         checkpoint: CheckpointNumber,
         id: UpdateId,
     ) -> Result<AccountId> {
-        let authorities = MirrorClient::new(self.authorities.clone())?;
+        let authorities = MirrorClient::new(self.authorities.urls.clone())?;
         let lookup = authorities.read_any(|node| node.find_opened_account(id, checkpoint, eras));
         Ok(timeout(LOOKUP_TIMEOUT, lookup).await??)
     }

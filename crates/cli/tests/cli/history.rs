@@ -50,6 +50,17 @@ async fn history_pages_and_the_stream_list_the_same_updates_once() {
         query.cursor = Some(page.next);
     }
 
+    let output = cluster.run_read("history 2 --order desc --limit 1 --verify");
+    let lines = Vec::from_iter(output.lines());
+    let (id, balance) = expected[5];
+    let entry = format!("{id}: {} from 2 to 3, insufficient_funds, balance {balance}", u64::MAX);
+    assert!(lines[1].starts_with("verified as current") && lines[2].ends_with(&entry), "{output}");
+    let cursor = lines[4].strip_prefix("more entries follow; next ").unwrap();
+    let output = cluster.run_read(&format!("history 2 --order desc {cursor} --json"));
+    let page: HistoryReply = serde_json::from_str(&output).unwrap();
+    assert!(page.entries.iter().rev().eq(&entries[..5]) && !page.has_more, "{output}");
+    assert!(cluster.run_command("history 2 --as-of 1").unwrap_err().contains("neither --as-of"));
+
     let (first, eras) = (&entries[0], &cluster.ledger.eras);
     let read_at = async |time_ms| {
         let (accounts, consistency) = ([account], Consistency::At(Timestamp(time_ms)));

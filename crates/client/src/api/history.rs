@@ -2,12 +2,13 @@
 
 use std::{fmt, str::FromStr};
 
-use quorumsync_types::{AccountId, CheckpointNumber, EraTable, InvalidData, require_match};
+use quorumsync_types::{AccountId, CheckpointNumber, EraTable, InvalidData, Nonce, require_match};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::{
-    Amount, ApiError, Base64, Consistency, ReadContext, ReadQuery, UpdateRecord, verify_records,
+    Amount, ApiError, Base64, Consistency, FreshnessProof, ReadContext, ReadQuery, UpdateRecord,
+    verify_records,
 };
 
 /// The most entries in one page.
@@ -33,6 +34,9 @@ pub struct HistoryQuery {
     /// Add proofs that the entries are saved.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub proof: bool,
+    /// 32 random bytes in hexadecimal, new for each read. Adds `proof`, and a proof that the page's checkpoint is current.
+    #[param(value_type = Option<String>, pattern = "^[0-9a-fA-F]{64}$")]
+    pub nonce: Option<Nonce>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -45,16 +49,32 @@ pub enum HistoryOrder {
     Desc,
 }
 
+impl FromStr for HistoryOrder {
+    type Err = InvalidData;
+
+    fn from_str(text: &str) -> Result<Self, InvalidData> {
+        match text {
+            "asc" => Ok(Self::Asc),
+            "desc" => Ok(Self::Desc),
+            _ => Err(InvalidData::malformed("order", format!("{text:?} is neither asc nor desc"))),
+        }
+    }
+}
+
 impl HistoryQuery {
-    pub fn to_consistency(self) -> Result<Consistency, ApiError> {
-        let Self { max_staleness_ms, at_least, .. } = self;
-        ReadQuery { max_staleness_ms, at_least, ..ReadQuery::default() }.to_consistency()
+    pub fn needs_proof(self) -> bool {
+        self.proof || self.nonce.is_some()
     }
 
-    /// `consistency` must be `Current`, `Bounded` or `AtLeast`.
-    pub(crate) fn with_consistency(self, consistency: Consistency) -> Self {
-        let ReadQuery { max_staleness_ms, at_least, .. } = consistency.into();
-        Self { max_staleness_ms, at_least, ..self }
+    pub fn to_consistency(self) -> Result<Consistency, ApiError> {
+        let Self { max_staleness_ms, at_least, nonce, .. } = self;
+        ReadQuery { max_staleness_ms, at_least, nonce, ..ReadQuery::default() }.to_consistency()
+    }
+
+    /// `consistency` must be neither `AsOf` nor `At`.
+    pub fn with_consistency(self, consistency: Consistency) -> Self {
+        let ReadQuery { max_staleness_ms, at_least, nonce, .. } = consistency.into();
+        Self { max_staleness_ms, at_least, nonce, ..self }
     }
 }
 
@@ -117,6 +137,9 @@ pub struct HistoryReply {
     pub has_more: bool,
     /// Where to continue, now or later.
     pub next: HistoryCursor,
+    /// Present if the request had a nonce.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub freshness: Option<FreshnessProof>,
 }
 
 impl HistoryReply {
@@ -128,7 +151,7 @@ impl HistoryReply {
     /// Verifies that each entry is saved and is in the account's history, and that the entries lie between
     /// the cursor of `query` and `next`, in its order. So successive pages list no entry twice.
     ///
-    /// No proof covers `balance_after`, the reply's checkpoint, or that no entry is missing.
+    /// This covers neither `balance_after`, nor the reply's checkpoint, nor that no entry is missing.
     pub fn verify(&self, query: HistoryQuery, eras: &EraTable) -> Result<(), InvalidData> {
         let number = self.context.checkpoint;
         eras.check_ledger_id(self.context.ledger_id)?;

@@ -14,6 +14,7 @@ use super::{
     encoded_json::EncodedJson,
     error::{HttpError, HttpResult},
     extract::{Path, Query},
+    parameters::UpdatePath,
     timestamps::find_first_checkpoint_from,
 };
 use crate::archive::{History, HistoryResult};
@@ -25,20 +26,12 @@ pub(super) const MAX_GAPS_PER_READ: usize = 8;
 #[utoipa::path(
     get,
     path = "/v1/updates/{id}/absence",
-    params(
-        (
-            "id" = String,
-            Path,
-            pattern = "^[0-9]{1,19}-[0-9]{1,19}-[0-9]{1,20}$",
-            description = "`<expires_at_ms>-<payer>-<nonce>`",
-        ),
-        AbsenceQuery,
-    ),
+    params(UpdatePath, AbsenceQuery),
     responses((status = 200, body = AbsenceReply), (status = "default", body = ApiError)),
 )]
 pub(super) async fn get_absence(
     caller: Caller,
-    Path(id): Path<UpdateId>,
+    Path(UpdatePath { id }): Path<UpdatePath>,
     Query(query): Query<AbsenceQuery>,
 ) -> HttpResult<EncodedJson> {
     let through = CheckpointNumber(query.through);

@@ -6,6 +6,7 @@ use quorumsync_client::api::{
     AccountBalance, Amount, ApiError, BalanceReply, BalancesReply, BalancesRequest, Base64,
     Consistency, ErrorCode, ReadContext, ReadQuery,
 };
+use quorumsync_client::repeat_after_handover;
 use quorumsync_storage::{Balances, PastState, StoreReader};
 use quorumsync_types::{AccountId, BalanceProof, CheckpointNumber};
 
@@ -38,7 +39,8 @@ pub(super) async fn get_balance(
             .ok_or_else(|| HttpError::from_unknown_account(account, context.checkpoint))?;
         Ok(EncodedJson::new(&BalanceReply { context, account, balance, proof, freshness }))
     };
-    read_balances(&caller, vec![account], query, encode_reply).await
+    let read = || read_balances(&caller, vec![account], query, encode_reply);
+    repeat_after_handover(&caller.context.eras, read).await
 }
 
 /// Read many balances at one checkpoint.
@@ -54,7 +56,9 @@ pub(super) async fn get_balances(
     Query(query): Query<ReadQuery>,
     JsonBody(request): JsonBody<BalancesRequest>,
 ) -> HttpResult<EncodedJson> {
-    read_balances(&caller, request.accounts, query, |reply| Ok(EncodedJson::new(&reply))).await
+    let encode_reply = |reply| Ok(EncodedJson::new(&reply));
+    let read = || read_balances(&caller, request.accounts.clone(), query, encode_reply);
+    repeat_after_handover(&caller.context.eras, read).await
 }
 
 async fn read_balances(

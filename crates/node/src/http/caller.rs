@@ -15,6 +15,7 @@ use quorumsync_client::api::{ApiError, ErrorCode};
 use quorumsync_storage::{PastState, StorageError, StoreReader};
 use quorumsync_types::CheckpointNumber;
 use serde::Serialize;
+use tokio::time::{Instant, sleep_until};
 
 use super::{
     authentication::reauthenticate_client,
@@ -141,32 +142,50 @@ impl Caller {
     pub async fn read_past_state<T: Send + 'static>(
         &self,
         number: CheckpointNumber,
-        read: impl FnOnce(&StoreReader, &PastState) -> T + Send + 'static,
+        mut read: impl FnOnce(&StoreReader, &PastState) -> T + Send + 'static,
     ) -> HttpResult<T> {
-        let states = self.past_states.clone();
-        let read_if_built = move |store: &StoreReader| {
-            Ok(match states.find_state(number) {
-                Some(state) => ControlFlow::Break(read(store, &state)),
-                None => ControlFlow::Continue(read),
-            })
-        };
-        let read = match self.read_store(read_if_built).await? {
-            ControlFlow::Break(result) => return Ok(result),
-            ControlFlow::Continue(read) => read,
-        };
-        let archived = match self.is_archived(number) {
-            true => Some(self.lock_archived_state(number).await?),
-            false => None,
-        };
-        let (states, genesis) = (self.past_states.clone(), self.context.genesis.clone());
-        let build_and_read = move |history: &History| {
-            let state = states.find_or_build_state(number, || match archived {
-                Some(guard) => guard.get_state().to_past_state(history, &genesis),
-                None => Ok(history.store.read_past_state(number)?),
-            })?;
-            Ok(read(history.store, &state))
-        };
-        self.read_history_in_pool(&self.limits.past_state_pool, build_and_read).await
+        let deadline = Instant::now() + READ_TIMEOUT;
+        loop {
+            let states = self.past_states.clone();
+            let read_if_built = move |store: &StoreReader| {
+                Ok(match states.find_state(number) {
+                    Some(state) => ControlFlow::Break(read(store, &state)),
+                    None => ControlFlow::Continue(read),
+                })
+            };
+            let unused_read = match self.read_store(read_if_built).await? {
+                ControlFlow::Break(result) => return Ok(result),
+                ControlFlow::Continue(read) => read,
+            };
+            let archived = match self.is_archived(number) {
+                true => Some(self.lock_archived_state(number).await?),
+                false => None,
+            };
+            let (states, genesis) = (self.past_states.clone(), self.context.genesis.clone());
+            let build_and_read = move |history: &History| {
+                let result = states.find_or_build_state(number, || match archived {
+                    Some(guard) => guard.get_state().to_past_state(history, &genesis),
+                    None => Ok(history.store.read_past_state(number)?),
+                })?;
+                Ok(match result {
+                    ControlFlow::Break(state) => {
+                        ControlFlow::Break(unused_read(history.store, &state))
+                    }
+                    ControlFlow::Continue(time) => ControlFlow::Continue((time, unused_read)),
+                })
+            };
+            let pool = &self.limits.past_state_pool;
+            let retry_time;
+            (retry_time, read) = match self.read_history_in_pool(pool, build_and_read).await? {
+                ControlFlow::Break(result) => return Ok(result),
+                ControlFlow::Continue(unused) => unused,
+            };
+            if retry_time > deadline {
+                let message = format!("other reads hold all past states for over {READ_TIMEOUT:?}");
+                return Err(HttpError::new(ErrorCode::Unavailable, message));
+            }
+            sleep_until(retry_time).await;
+        }
     }
 
     async fn read_in_pool<T: Send + 'static>(

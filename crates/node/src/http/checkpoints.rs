@@ -9,6 +9,7 @@ use super::{
     encoded_json::EncodedJson,
     error::{HttpError, HttpResult},
     extract::Path,
+    parameters::{BinaryReplies, CheckpointPath, PartPath},
 };
 use crate::archive::{History, HistoryResult};
 
@@ -16,12 +17,12 @@ use crate::archive::{History, HistoryResult};
 #[utoipa::path(
     get,
     path = "/v1/checkpoints/{number}",
-    params(("number" = u64, Path, minimum = 1, maximum = 18_446_744_073_709_551_615_u64)),
+    params(CheckpointPath),
     responses((status = 200, body = CheckpointReply), (status = "default", body = ApiError)),
 )]
 pub(super) async fn get_checkpoint(
     caller: Caller,
-    Path(number): Path<CheckpointNumber>,
+    Path(CheckpointPath { number }): Path<CheckpointPath>,
 ) -> HttpResult<EncodedJson> {
     caller.wait_for_consistency(Consistency::AtLeast(number)).await?;
     caller
@@ -44,18 +45,12 @@ fn read_checkpoint(history: &History, number: CheckpointNumber) -> HistoryResult
 #[utoipa::path(
     get,
     path = "/v1/checkpoints/{number}/chunks/{index}",
-    params(
-        ("number" = u64, Path, minimum = 1, maximum = 18_446_744_073_709_551_615_u64),
-        ("index" = u32, Path, maximum = 4_294_967_295_u32),
-    ),
-    responses(
-        (status = 200, content_type = "application/octet-stream"),
-        (status = "default", body = ApiError),
-    ),
+    params(PartPath),
+    responses(BinaryReplies)
 )]
 pub(super) async fn get_chunk(
     caller: Caller,
-    Path((checkpoint, index)): Path<(CheckpointNumber, u32)>,
+    Path(PartPath { number: checkpoint, index }): Path<PartPath>,
 ) -> HttpResult<Bytes> {
     caller.wait_for_consistency(Consistency::AtLeast(checkpoint)).await?;
     let position = ChunkPosition { checkpoint, index };
@@ -69,15 +64,12 @@ pub(super) async fn get_chunk(
 #[utoipa::path(
     get,
     path = "/v1/checkpoints/{number}/outcomes",
-    params(("number" = u64, Path, minimum = 1, maximum = 18_446_744_073_709_551_615_u64)),
-    responses(
-        (status = 200, content_type = "application/octet-stream"),
-        (status = "default", body = ApiError),
-    ),
+    params(CheckpointPath),
+    responses(BinaryReplies)
 )]
 pub(super) async fn get_outcomes(
     caller: Caller,
-    Path(number): Path<CheckpointNumber>,
+    Path(CheckpointPath { number }): Path<CheckpointPath>,
 ) -> HttpResult<Bytes> {
     caller.wait_for_consistency(Consistency::AtLeast(number)).await?;
     caller
@@ -91,15 +83,12 @@ pub(super) async fn get_outcomes(
 #[utoipa::path(
     get,
     path = "/v1/checkpoints/{number}/window",
-    params(("number" = u64, Path, minimum = 1, maximum = 18_446_744_073_709_551_615_u64)),
-    responses(
-        (status = 200, content_type = "application/octet-stream"),
-        (status = "default", body = ApiError),
-    ),
+    params(CheckpointPath),
+    responses(BinaryReplies)
 )]
 pub(super) async fn get_window(
     caller: Caller,
-    Path(number): Path<CheckpointNumber>,
+    Path(CheckpointPath { number }): Path<CheckpointPath>,
 ) -> HttpResult<Bytes> {
     caller.wait_for_consistency(Consistency::AtLeast(number)).await?;
     caller.read_history(move |history| Ok(encode(&history.read_window(number)?).into())).await

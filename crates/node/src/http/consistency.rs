@@ -1,9 +1,10 @@
 //! Decides when a mirror may answer a read.
 
-use std::{fmt::Display, time::Duration};
+use std::{fmt::Display, pin::pin, time::Duration};
 
 use quorumsync_client::api::{ApiError, Base64, Consistency, ErrorCode, FreshnessProof, Progress};
 use quorumsync_types::{CheckpointHeader, CheckpointNumber};
+use tokio::time::timeout;
 
 use super::{
     error::{HttpError, HttpResult},
@@ -13,6 +14,8 @@ use crate::{health::describe_fork, sync::NonceProof};
 
 /// How long a read waits for its consistency before the answer is `behind`.
 pub(super) const CONSISTENCY_TIMEOUT: Duration = Duration::from_secs(1);
+/// The further wait of a read that meets a change of the committee, which pauses the ledger for that long.
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl ApiState {
     /// Completes once the store satisfies `consistency`. The store only advances, so it still does
@@ -66,16 +69,28 @@ impl ApiState {
             }
             None
         };
-        tokio::time::timeout(CONSISTENCY_TIMEOUT, wait).await.map_err(|_| {
-            match (self.sync.get_status().behind, consistency) {
-                (Some(cause), _) => self.create_behind_error(cause),
-                (None, Consistency::AtLeast(number) | Consistency::AsOf(number)) => self
-                    .create_behind_error(format!("it is not complete through checkpoint {number}")),
-                (None, Consistency::At(time)) => self
-                    .create_behind_error(format!("its certified time has not passed {}", time.0)),
-                (None, _) => self.create_behind_error("no freshness probe was satisfied in time"),
+        let (mut wait, stored_at_arrival) = (pin!(wait), self.context.store.get_stored_through());
+        let mut result = timeout(CONSISTENCY_TIMEOUT, &mut wait).await;
+        if result.is_err() && self.has_met_handover(stored_at_arrival) {
+            result = timeout(HANDOVER_TIMEOUT, wait).await;
+        }
+        result.map_err(|_| match (self.sync.get_status().behind, consistency) {
+            (Some(cause), _) => self.create_behind_error(cause),
+            (None, Consistency::AtLeast(number) | Consistency::AsOf(number)) => {
+                self.create_behind_error(format!("it is not complete through checkpoint {number}"))
             }
+            (None, Consistency::At(time)) => {
+                self.create_behind_error(format!("its certified time has not passed {}", time.0))
+            }
+            (None, _) => self.create_behind_error("no freshness probe was satisfied in time"),
         })
+    }
+
+    /// Tells whether the store has been at the checkpoint that closed an era since it was at `earlier`.
+    fn has_met_handover(&self, earlier: CheckpointNumber) -> bool {
+        let first = self.context.eras.get_current().first_checkpoint;
+        self.context.eras.get_current().parent_certificate.is_some()
+            && (earlier..=self.context.store.get_stored_through()).contains(&first.previous())
     }
 
     /// Returns the role's retryable error for data that this node lacks at present.
@@ -92,7 +107,8 @@ impl ApiState {
     }
 }
 
-/// Returns the freshness proof for a reply at `header`. It fails if the era has ended since the probe.
+/// Returns the freshness proof for a reply at `header`. It fails if the era has ended since the probe,
+/// so a route that calls it runs within [`quorumsync_client::repeat_after_handover`].
 pub(super) fn create_freshness_proof(
     proof: Option<&NonceProof>,
     header: &CheckpointHeader,

@@ -4,11 +4,13 @@ use quorumsync_client::api::{
     Amount, ApiError, Base64, Consistency, HistoryCursor, HistoryOrder, HistoryQuery,
     HistoryRecord, HistoryReply, MAX_HISTORY_LIMIT, ReadContext,
 };
+use quorumsync_client::repeat_after_handover;
 use quorumsync_storage::{HistoryPage, PageLimit, StorageError, StoreReader, UpdateLocation};
 use quorumsync_types::{AccountId, CheckpointNumber};
 
 use super::{
     caller::Caller,
+    consistency::create_freshness_proof,
     encoded_json::EncodedJson,
     error::{HttpError, HttpResult},
     extract::{Path, Query},
@@ -30,7 +32,15 @@ pub(super) async fn get_history(
     Path(account): Path<AccountId>,
     Query(query): Query<HistoryQuery>,
 ) -> HttpResult<EncodedJson> {
-    let HistoryQuery { cursor, limit, order, proof, .. } = query;
+    repeat_after_handover(&caller.context.eras, || read_history_page(&caller, account, query)).await
+}
+
+async fn read_history_page(
+    caller: &Caller,
+    account: AccountId,
+    query: HistoryQuery,
+) -> HttpResult<EncodedJson> {
+    let (HistoryQuery { cursor, limit, order, .. }, proof) = (query, query.needs_proof());
     let (order, limit) = (order.unwrap_or_default(), limit.unwrap_or(DEFAULT_LIMIT));
     if !(1..=MAX_HISTORY_LIMIT).contains(&limit) {
         return Err(ApiError::invalid_field(
@@ -40,7 +50,7 @@ pub(super) async fn get_history(
         .into());
     }
     let consistency = query.to_consistency()?;
-    caller.wait_for_consistency(consistency).await?;
+    let nonce_proof = caller.wait_for_proof(consistency).await?;
 
     if let (HistoryOrder::Desc, Some(HistoryCursor((checkpoint, index)))) = (order, cursor) {
         // A mirror that lags behind the cursor would skip the entries in between.
@@ -75,16 +85,21 @@ pub(super) async fn get_history(
                 balance_after: Amount(entry.balance_after),
             }));
         }
-        Ok(Ok(EncodedJson::new(&HistoryReply {
-            context: ReadContext::new(&page.header, consistency.label())
-                .with_pruned_through(history.store.get_pruned_through()),
-            account,
-            entries,
-            proofs,
-            has_more: page.next.is_some(),
-            next,
-        })))
+        let freshness = create_freshness_proof(nonce_proof.as_ref(), &page.header);
+        Ok(freshness.map(|freshness| {
+            EncodedJson::new(&HistoryReply {
+                context: ReadContext::new(&page.header, consistency.label())
+                    .with_pruned_through(history.store.get_pruned_through()),
+                account,
+                entries,
+                proofs,
+                has_more: page.next.is_some(),
+                next,
+                freshness,
+            })
+        }))
     };
+    let encode_stored_page = encode_page.clone();
     let read_page = move |store: &StoreReader| {
         let page = match order {
             HistoryOrder::Asc => store.read_history(account, location.unwrap_or_default(), limit),
@@ -92,7 +107,7 @@ pub(super) async fn get_history(
         };
         Ok(page
             .map_err(Into::into)
-            .and_then(|page| encode_page(&History { store, archive: None }, page)))
+            .and_then(|page| encode_stored_page(&History { store, archive: None }, page)))
     };
     let start = location.unwrap_or_default();
     match caller.read_store(read_page).await? {

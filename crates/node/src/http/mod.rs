@@ -20,6 +20,7 @@ mod history;
 mod limits;
 mod metrics;
 mod middleware;
+mod parameters;
 mod past_states;
 mod proxy_headers;
 mod read_pool;

@@ -9,21 +9,19 @@ use super::{
     caller::Caller,
     error::{HttpError, HttpResult},
     extract::Path,
+    parameters::{BinaryReplies, CheckpointPath, PartPath},
 };
 
 /// Read the certified hashes of the parts of a checkpoint's state, as an encoded `Offer`.
 #[utoipa::path(
     get,
     path = "/v1/checkpoints/{number}/state",
-    params(("number" = u64, Path, minimum = 1, maximum = 18_446_744_073_709_551_615_u64)),
-    responses(
-        (status = 200, content_type = "application/octet-stream"),
-        (status = "default", body = ApiError),
-    ),
+    params(CheckpointPath),
+    responses(BinaryReplies)
 )]
 pub(super) async fn get_state_offer(
     caller: Caller,
-    Path(number): Path<CheckpointNumber>,
+    Path(CheckpointPath { number }): Path<CheckpointPath>,
 ) -> HttpResult<Bytes> {
     read_state(&caller, number, |state| Some(encode(&state.create_offer()))).await
 }
@@ -32,18 +30,12 @@ pub(super) async fn get_state_offer(
 #[utoipa::path(
     get,
     path = "/v1/checkpoints/{number}/state/balances/{index}",
-    params(
-        ("number" = u64, Path, minimum = 1, maximum = 18_446_744_073_709_551_615_u64),
-        ("index" = u32, Path, maximum = 4_294_967_295_u32),
-    ),
-    responses(
-        (status = 200, content_type = "application/octet-stream"),
-        (status = "default", body = ApiError),
-    ),
+    params(PartPath),
+    responses(BinaryReplies)
 )]
 pub(super) async fn get_balance_part(
     caller: Caller,
-    Path((number, index)): Path<(CheckpointNumber, u32)>,
+    Path(PartPath { number, index }): Path<PartPath>,
 ) -> HttpResult<Bytes> {
     read_state(&caller, number, move |state| state.encode_part(SnapshotPart::Balances(index))).await
 }
@@ -52,18 +44,12 @@ pub(super) async fn get_balance_part(
 #[utoipa::path(
     get,
     path = "/v1/checkpoints/{number}/state/keys/{index}",
-    params(
-        ("number" = u64, Path, minimum = 1, maximum = 18_446_744_073_709_551_615_u64),
-        ("index" = u32, Path, maximum = 4_294_967_295_u32),
-    ),
-    responses(
-        (status = 200, content_type = "application/octet-stream"),
-        (status = "default", body = ApiError),
-    ),
+    params(PartPath),
+    responses(BinaryReplies)
 )]
 pub(super) async fn get_key_part(
     caller: Caller,
-    Path((number, index)): Path<(CheckpointNumber, u32)>,
+    Path(PartPath { number, index }): Path<PartPath>,
 ) -> HttpResult<Bytes> {
     let part = SnapshotPart::OpenedKeys(index);
     read_state(&caller, number, move |state| state.encode_part(part)).await

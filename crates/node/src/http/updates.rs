@@ -4,6 +4,7 @@ use quorumsync_client::api::{
     ApiError, Base64, Consistency, ErrorCode, ReadContext, ReadQuery, UpdateRecord, UpdateReply,
     UpdateStatus,
 };
+use quorumsync_client::repeat_after_handover;
 use quorumsync_storage::SavedUpdate;
 use quorumsync_types::{AccountId, CheckpointHeader, Operation, UpdateId};
 
@@ -13,6 +14,7 @@ use super::{
     encoded_json::EncodedJson,
     error::HttpResult,
     extract::{Path, Query},
+    parameters::UpdatePath,
 };
 use crate::archive::{History, HistoryResult};
 
@@ -20,22 +22,18 @@ use crate::archive::{History, HistoryResult};
 #[utoipa::path(
     get,
     path = "/v1/updates/{id}",
-    params(
-        (
-            "id" = String,
-            Path,
-            pattern = "^[0-9]{1,19}-[0-9]{1,19}-[0-9]{1,20}$",
-            description = "`<expires_at_ms>-<payer>-<nonce>`",
-        ),
-        ReadQuery,
-    ),
+    params(UpdatePath, ReadQuery),
     responses((status = 200, body = UpdateReply), (status = "default", body = ApiError)),
 )]
 pub(super) async fn get_update(
     caller: Caller,
-    Path(id): Path<UpdateId>,
+    Path(UpdatePath { id }): Path<UpdatePath>,
     Query(query): Query<ReadQuery>,
 ) -> HttpResult<EncodedJson> {
+    repeat_after_handover(&caller.context.eras, || read_update(&caller, id, query)).await
+}
+
+async fn read_update(caller: &Caller, id: UpdateId, query: ReadQuery) -> HttpResult<EncodedJson> {
     let consistency = caller.resolve_consistency(query).await?;
     let genesis_ms = caller.context.genesis.timestamp_ms;
     if id.expires_at_ms <= genesis_ms {

@@ -15,24 +15,24 @@ use std::{
 use anyhow::{Result, ensure};
 use futures::future::join_all;
 use quorumsync_client::{
-    ClientError, NodeClient, Url, escape_node_text, locate_era_file, write_era_file,
+    ClientError, NodeClient, escape_node_text, locate_era_file, write_era_file,
 };
 use quorumsync_node::files::{access_file, read_json, read_ledger};
 use quorumsync_types::{ApprovedEraChange, EraTable};
 
-use crate::node_url::NodeUrlParser;
+use super::options::Authorities;
 
 /// A node that hangs must not delay the command for long.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Verify the nodes' newest eras, and save them in eras.json beside the genesis file
+    /// Verify the nodes' newest eras, and save them in eras.json beside the genesis file. Mirrors' URLs serve too
     Fetch {
         #[command(flatten)]
         ledger: Ledger,
         #[command(flatten)]
-        nodes: Nodes,
+        nodes: Authorities,
     },
     /// Print the newest saved era, or a change with its approvals (offline)
     Show {
@@ -90,27 +90,6 @@ impl Ledger {
     fn save_eras(&self, eras: &EraTable) -> Result<()> {
         let path = locate_era_file(&self.genesis);
         Ok(access_file(&path, || Ok(write_era_file(&path, eras)?))?)
-    }
-}
-
-#[derive(clap::Args)]
-pub struct Nodes {
-    /// The authorities' URLs, separated by commas; for `fetch`, mirrors serve too
-    #[arg(
-        long,
-        env = "QUORUMSYNC_AUTHORITIES",
-        hide_env_values = true,
-        value_parser = NodeUrlParser,
-        value_name = "URLS",
-        value_delimiter = ',',
-        required = true
-    )]
-    authorities: Vec<Url>,
-}
-
-impl Nodes {
-    fn connect(&self) -> Result<Vec<NodeClient>> {
-        Ok(NodeClient::from_urls(self.authorities.clone())?)
     }
 }
 

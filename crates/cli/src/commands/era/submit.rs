@@ -10,7 +10,7 @@ use quorumsync_types::{ApprovedEraChange, EraChange, EraChangeStatus, EraTable, 
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{
-    Ledger, Nodes,
+    Authorities, Ledger,
     describe::{describe_era, find_parent, format_time, join_items},
     fetch_eras, limit_request, merge_approvals, require_success,
 };
@@ -28,7 +28,7 @@ pub struct Arguments {
     #[command(flatten)]
     ledger: Ledger,
     #[command(flatten)]
-    nodes: Nodes,
+    nodes: Authorities,
 }
 
 impl Arguments {
