@@ -7,3 +7,26 @@ All runs used shared AMD EPYC virtual machines, whose network tunnel runs on the
 **The question.** So far the herd's own authorities stayed up, and its mirrors were honest. What happens when six authorities return with it, so that the zone has no source and the committee no margin,
 while a fifth of all mirrors attack? The simulator predicts 1.46 times the floor. One machine cannot carry 100 links of 1 Gbit/s, and its scaled-down runs do not show what a busy host does to timeouts.
 `scenarios/scale/zone-outage-200.toml` is the smallest form with a tail: 192 machines with 576 cores. Profiles of the slowest machines should also show where a mirror that is short of CPU spends its time.
+
+Two machines of 8 cores ran the clients, 40 of 4 the authorities, 50 of 2 two survivors each, and 100 of 3 the herd. Links had 1 Gbit/s, or 2 for two survivors, and the zones were 50 ms and 10 Gbit/s apart.
+
+### At 562d5078: the herd arrives, and nobody stays current
+
+No promise was violated in 657,671 answers. The floor is 53.5 s, and the target 69.6 s.
+
+| seconds after the restart, 80 honest mirrors | half | 90% | last |
+|---|---|---|---|
+| first update received | 2.0 | 2.5 | 3.5 |
+| 99% of the bytes | 64.4 | 64.6 | 65.1 |
+| first `current` answer | 66.3 | 67.0 | 72.0 |
+| **stays `current`** | 120 | 121 | **never** |
+
+Survivors answered **53%** of their reads, the herd relapsed 1,238 times, and the six authorities signed again after 113 s, against a target of 107.
+
+We expected the bulk transfer to be the problem. It took 1.2 times the floor, less than in the simulator. The live path failed instead:
+
+- About every 8 s, nearly all mirrors fell behind at once, also after the herd had finished. The dripping peers hold a reply for up to 7.5 s.
+- The survivors' machines were saturated. The tunnel took about one of their two cores, at a higher priority, and some task waited for a core 80% of the time. The five worst shared a machine with an attacker.
+  Mirrors kept up to 12 feed children meanwhile.
+- Even before the return, with only the seven dripping authorities, a tenth of the checkpoints needed a sketch, and the median mirror had replaced 28 parents.
+- The returning authorities fetched everything from other zones' authorities.
