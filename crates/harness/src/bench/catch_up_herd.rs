@@ -139,6 +139,7 @@ async fn set_up_network(
             endpoints.push(Endpoint {
                 node: id.into(),
                 zone_index: 0,
+                zone_rtt_ms: None,
                 link_mbit_s: (id != SOURCE).then_some(link_mbit_s.into()),
                 source_address,
                 route: Route::Local(settings.peer_address),

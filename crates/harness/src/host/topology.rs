@@ -191,6 +191,7 @@ impl Topology {
             Endpoint {
                 node,
                 zone_index,
+                zone_rtt_ms: scenario.zones.get(zone_index).and_then(|zone| zone.rtt_ms),
                 link_mbit_s: scenario.find_link_mbit_s(node),
                 source_address: addresses.source_address,
                 route,

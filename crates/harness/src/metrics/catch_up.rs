@@ -18,7 +18,7 @@ impl Metrics<'_> {
         let compute_excess_s = |&mirror: &NodeId| {
             let time_s = self.compute_time_to_current(mirror, scope)?;
             let Some(multiple) = scope.floor_multiple else { return Some(time_s) };
-            let floor_s = self.compute_limit(mirror, scope, time_s).floor_s?;
+            let floor_s = self.compute_limit(mirror, scope).floor_s?;
             Some(if floor_s.is_finite() { time_s - multiple * floor_s } else { f64::INFINITY })
         };
         compute_quantile(scope.mirrors.iter().filter_map(compute_excess_s), quantile)
@@ -26,7 +26,7 @@ impl Metrics<'_> {
 
     pub(super) fn compute_floor_ratio(&self, mirror: NodeId, scope: &Scope) -> Option<f64> {
         let time_s = self.compute_time_to_current(mirror, scope)?;
-        match self.compute_limit(mirror, scope, time_s).floor_s? {
+        match self.compute_limit(mirror, scope).floor_s? {
             0.0 => None,
             f64::INFINITY => Some(f64::INFINITY),
             floor_s => Some((time_s - START_UP_ALLOWANCE_S).max(0.0) / floor_s),
@@ -74,27 +74,31 @@ impl Metrics<'_> {
         self.checker.scenario.find_link_mbit_s(mirror).or(self.link_mbit_s)
     }
 
-    pub(super) fn compute_limit(
-        &self,
-        mirror: NodeId,
-        scope: &Scope,
-        time_to_current_s: f64,
-    ) -> Limit {
+    /// The live rate is the mean over the shortest period in which the link can carry the backlog and
+    /// that period's checkpoints. So under a changing load, a slow mirror does not alter its own floor.
+    pub(super) fn compute_limit(&self, mirror: NodeId, scope: &Scope) -> Limit {
+        let (frontier, duration_s) = (&self.checker.frontier, self.checker.scenario.duration_s);
         let start_s = self.find_catch_up_start(mirror, scope);
-        // Checkpoints are too coarse to give the live rate over a shorter period.
-        let end_s = (start_s + time_to_current_s.max(STABLE_PERIOD_S))
-            .min(self.checker.scenario.duration_s);
-        let [start, end] =
-            [start_s, end_s].map(|time_s| self.checker.frontier.get_checkpoint_before(time_s));
-        let live_rate = self.measure_history(start, end).byte_count / (end_s - start_s);
+        let start = frontier.get_checkpoint_before(start_s);
         let disk_height = self.find_disk_height(mirror, start_s);
         let missing_bytes = self.measure_history(disk_height, start).byte_count;
         let link_mbit_s = self.find_link_mbit_s(mirror);
-        let floor_s = link_mbit_s.map(|link_mbit_s| {
-            let spare_rate = link_mbit_s * BYTES_PER_MBIT - live_rate;
-            if spare_rate > 0.0 { missing_bytes / spare_rate } else { f64::INFINITY }
-        });
-        Limit { missing_bytes, live_mbit_s: live_rate / BYTES_PER_MBIT, link_mbit_s, floor_s }
+        let compute_limit_until = |end_s: f64| {
+            let live = self.measure_history(start, frontier.get_checkpoint_before(end_s));
+            let live_rate = live.byte_count / (end_s - start_s);
+            let floor_s = link_mbit_s.map(|link_mbit_s| {
+                let spare_rate = link_mbit_s * BYTES_PER_MBIT - live_rate;
+                if spare_rate > 0.0 { missing_bytes / spare_rate } else { f64::INFINITY }
+            });
+            Limit { missing_bytes, live_mbit_s: live_rate / BYTES_PER_MBIT, link_mbit_s, floor_s }
+        };
+        // Checkpoints are too coarse to give the live rate over a shorter period.
+        let min_end_s = start_s + STABLE_PERIOD_S;
+        let step_times_s = frontier.list_step_times().filter(|&time_s| time_s > min_end_s);
+        let end_s = (std::iter::once(min_end_s).chain(step_times_s))
+            .take_while(|&end_s| end_s < duration_s)
+            .find(|&end_s| compute_limit_until(end_s).floor_s <= Some(end_s - start_s));
+        compute_limit_until(end_s.unwrap_or(duration_s))
     }
 
     /// The times from `start_s` of the right answers to `current` balance reads, in ascending order.

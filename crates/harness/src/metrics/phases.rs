@@ -110,7 +110,7 @@ impl Metrics<'_> {
         let bulk_s = find_download_time(&|received, missing| received > BULK_SHARE * missing);
         CatchUp {
             mirror,
-            limit: self.compute_limit(mirror, &scope, current_s.min(end_s - start_s)),
+            limit: self.compute_limit(mirror, &scope),
             phase_times_s: [first_bytes_s, bulk_s, answer_s, current_s],
             uptime,
         }

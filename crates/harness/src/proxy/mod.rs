@@ -46,6 +46,8 @@ pub enum Route {
 pub struct Endpoint {
     pub node: NodeId,
     pub zone_index: usize,
+    /// Replaces the network's `zone_rtt_ms`.
+    pub zone_rtt_ms: Option<f64>,
     /// Replaces the network's `node_mbit_s`.
     pub link_mbit_s: Option<f64>,
     pub source_address: IpAddr,
@@ -80,7 +82,7 @@ pub struct Proxy {
     interfaces: BTreeMap<NodeId, Interface>,
     /// Keyed by the sender's and the receiver's zone index.
     zone_links: BTreeMap<(usize, usize), Link>,
-    zone_delay: Duration,
+    zone_rtt_ms: f64,
     partitions: watch::Sender<Partitions>,
     /// The nodes of every `stall_connections` so far, in order.
     stalled_nodes: watch::Sender<Vec<NodeId>>,
@@ -128,7 +130,7 @@ impl Proxy {
                 .map(|endpoint| (endpoint.node, create_interface(endpoint)))
                 .collect(),
             zone_links: zone_links.unwrap_or_default(),
-            zone_delay: Duration::from_secs_f64(network.zone_rtt_ms / 2000.0),
+            zone_rtt_ms: network.zone_rtt_ms,
             partitions: watch::Sender::default(),
             stalled_nodes: watch::Sender::default(),
             endpoints,
@@ -212,7 +214,7 @@ impl Proxy {
             sender: node,
             receiver: node,
             links: link.iter().collect(),
-            delay: self.zone_delay,
+            delay: self.get_zone_delay(&self.endpoints[index]),
             partitions: &self.partitions,
         });
         forward_both(&mut inbound, &mut TcpStream::connect(server).await?, flows).await
@@ -250,6 +252,10 @@ impl Proxy {
         }
     }
 
+    fn get_zone_delay(&self, endpoint: &Endpoint) -> Duration {
+        Duration::from_secs_f64(endpoint.zone_rtt_ms.unwrap_or(self.zone_rtt_ms) / 2000.0)
+    }
+
     /// The sender's proxy applies the uplink, the zone link and the delay; the receiver's proxy
     /// applies the downlink.
     fn create_flow(&self, sender: &Endpoint, receiver: &Endpoint) -> Flow<'_> {
@@ -261,11 +267,12 @@ impl Proxy {
             self.zone_links.get(&(sender.zone_index, receiver.zone_index)).filter(|_| leaves_zone),
             receiver_interface.and_then(|interface| interface.downlink.as_ref()),
         ];
+        let zone_delay = self.get_zone_delay(sender).max(self.get_zone_delay(receiver));
         Flow {
             sender: sender.node,
             receiver: receiver.node,
             links: links.into_iter().flatten().collect(),
-            delay: if leaves_zone { self.zone_delay } else { Duration::ZERO },
+            delay: if leaves_zone { zone_delay } else { Duration::ZERO },
             partitions: &self.partitions,
         }
     }

@@ -104,6 +104,8 @@ pub struct Zone {
     pub hosts: Option<Selection>,
     /// The machines of the zone's authorities, if not `hosts`.
     pub authority_hosts: Option<Selection>,
+    /// Replaces `network.zone_rtt_ms` for this zone. Between two zones, the longer round trip applies.
+    pub rtt_ms: Option<f64>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Deserialize, PartialEq, Serialize)]

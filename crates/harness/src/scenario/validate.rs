@@ -241,6 +241,10 @@ impl Table<'_> {
         let is_unique = zones[..index].iter().all(|other| other.name != zone.name);
         self.require("name", is_unique, format!("{:?} names two zones", zone.name))?;
         self.require_known_nodes(&zone.authorities, &zone.mirrors)?;
+        let default_rtt_ms = self.scenario.network.zone_rtt_ms;
+        let has_default = zone.rtt_ms.is_none() || default_rtt_ms > 0.0;
+        self.require("rtt_ms", has_default, "needs network.zone_rtt_ms for the other zones")?;
+        self.require_range("rtt_ms", zone.rtt_ms, 0.0, 600_000.0)?;
         for node in cluster.select_nodes(&zone.authorities, &zone.mirrors) {
             let reason =
                 format!("{node} is already in zone {:?}", self.scenario.get_zone_name(node));

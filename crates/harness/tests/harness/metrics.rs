@@ -107,6 +107,20 @@ fn floor_multiple_is_subtracted_from_each_mirrors_time() {
     }
 }
 
+/// The link can carry the backlog of 10 Mbit and the live load by second 30, or by 32 after the early step.
+#[test]
+fn floor_includes_only_load_steps_before_its_end() {
+    for (step_number, live_mbit_s) in [(35, 15.0 / 15.75), (25, 18.75 / 17.75)] {
+        let mut fixture = create_outage("");
+        fixture.scenario.network.node_mbit_s = Some(1.625);
+        for checkpoint in &mut fixture.record.history[step_number - 1..] {
+            checkpoint.update_byte_count += checkpoint.update_byte_count / 4;
+        }
+        let ratio = compute_metric(&mut fixture, "catch_up_floor_ratio", "").unwrap();
+        assert!((3.5 / ratio - 10.0 / (1.625 - live_mbit_s)).abs() < 1e-9, "{step_number}");
+    }
+}
+
 #[test]
 fn mirror_on_a_link_below_the_live_rate_misses_every_floor_bound() {
     let mut fixture = create_outage("");

@@ -21,6 +21,7 @@ async fn bind_listener() -> (TcpListener, SocketAddr) {
 
 async fn start_proxy(
     network: Network,
+    target_rtt_ms: Option<f64>,
     [source, target]: [Route; 2],
     kind: ListenerKind,
 ) -> (Arc<Proxy>, SocketAddr) {
@@ -28,6 +29,7 @@ async fn start_proxy(
         Endpoint {
             node: MIRROR_0,
             zone_index: 0,
+            zone_rtt_ms: None,
             link_mbit_s: None,
             source_address: SOURCE_ADDRESS.into(),
             route: source,
@@ -35,6 +37,7 @@ async fn start_proxy(
         Endpoint {
             node: MIRROR_1,
             zone_index: 1,
+            zone_rtt_ms: target_rtt_ms,
             link_mbit_s: None,
             source_address: [127, 1, 0, 2].into(),
             route: target,
@@ -47,15 +50,26 @@ async fn start_proxy(
 }
 
 /// Connects mirror 0 to mirror 1 in another zone. Returns mirror 0's proxy and both ends.
-async fn connect_nodes(network: Network, is_relayed: bool) -> (Arc<Proxy>, TcpStream, TcpStream) {
+async fn connect_nodes(
+    network: Network,
+    target_rtt_ms: Option<f64>,
+    is_relayed: bool,
+) -> (Arc<Proxy>, TcpStream, TcpStream) {
     let (listener, address) = bind_listener().await;
     let mut route = Route::Local(address);
     if is_relayed {
         let routes = [Route::Relay(address.to_string()), route];
-        route = Route::Relay(start_proxy(network, routes, ListenerKind::Relay).await.1.to_string());
+        route = Route::Relay(
+            start_proxy(network, target_rtt_ms, routes, ListenerKind::Relay).await.1.to_string(),
+        );
     }
-    let (proxy, address) =
-        start_proxy(network, [Route::Local(address), route], ListenerKind::Advertised(1)).await;
+    let (proxy, address) = start_proxy(
+        network,
+        target_rtt_ms,
+        [Route::Local(address), route],
+        ListenerKind::Advertised(1),
+    )
+    .await;
     let socket = TcpSocket::new_v4().unwrap();
     socket.bind((SOURCE_ADDRESS, 0).into()).unwrap();
     (proxy, socket.connect(address).await.unwrap(), listener.accept().await.unwrap().0)
@@ -77,13 +91,15 @@ async fn transfer_bytes(
 #[tokio::test]
 async fn caps_and_delay_apply_in_both_directions() {
     // Each network needs 100 ms for one Mbit, less the 10 ms burst of a link.
-    for network in [
-        Network { node_mbit_s: Some(10.0), ..Network::default() },
-        Network { zone_mbit_s: Some(10.0), ..Network::default() },
-        Network { zone_rtt_ms: 200.0, ..Network::default() },
+    for (network, target_rtt_ms) in [
+        (Network { node_mbit_s: Some(10.0), ..Network::default() }, None),
+        (Network { zone_mbit_s: Some(10.0), ..Network::default() }, None),
+        (Network { zone_rtt_ms: 200.0, ..Network::default() }, None),
+        (Network { zone_rtt_ms: 2.0, ..Network::default() }, Some(200.0)),
     ] {
         for is_relayed in [false, true] {
-            let (_, mut source, mut target) = connect_nodes(network, is_relayed).await;
+            let (_, mut source, mut target) =
+                connect_nodes(network, target_rtt_ms, is_relayed).await;
             let forward = transfer_bytes(&mut source, &mut target, 125_000).await;
             let backward = transfer_bytes(&mut target, &mut source, 125_000).await;
             assert!(forward.min(backward) >= Duration::from_millis(89), "{network:?}");
@@ -93,7 +109,7 @@ async fn caps_and_delay_apply_in_both_directions() {
 
 #[tokio::test]
 async fn partition_holds_bytes_until_it_heals() {
-    let (proxy, mut source, mut target) = connect_nodes(Network::default(), false).await;
+    let (proxy, mut source, mut target) = connect_nodes(Network::default(), None, false).await;
     transfer_bytes(&mut source, &mut target, 1).await;
     proxy.apply_event(&FaultEvent::new(0.0, Action::Partition, vec![MIRROR_1]));
     source.write_u8(7).await.unwrap();
@@ -106,7 +122,7 @@ async fn partition_holds_bytes_until_it_heals() {
 
 #[tokio::test]
 async fn stalled_connection_takes_bytes_and_delivers_neither_them_nor_its_end() {
-    let (proxy, mut source, mut target) = connect_nodes(Network::default(), false).await;
+    let (proxy, mut source, mut target) = connect_nodes(Network::default(), None, false).await;
     transfer_bytes(&mut source, &mut target, 1).await;
     proxy.apply_event(&FaultEvent::new(0.0, Action::StallConnections, vec![MIRROR_1]));
     proxy.apply_event(&FaultEvent::new(0.0, Action::Heal, Vec::new()));

@@ -49,6 +49,7 @@ fn errors_name_the_field_and_the_value() {
             "slowdown = [{mirrors = 'all', fsync_ms = 1}, {mirrors = '1', from_s = 3, fsync_ms = 2}]",
             "slowdown[1].from_s: 3 lies within another slowdown of mirror-1",
         ),
+        ("zone = [{name = 'a', rtt_ms = 200}]", "zone[0].rtt_ms: needs network.zone_rtt_ms"),
         ("zone = [{name = 'a', mirrors = 'all'}, {name = 'b', mirrors = '1'}]", "already in zone"),
     ] {
         let message = parse_scenario(lines).expect_err(lines).to_string();

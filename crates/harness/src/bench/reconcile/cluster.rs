@@ -62,6 +62,7 @@ impl Cluster {
             Endpoint {
                 node: SOURCE,
                 zone_index: 0,
+                zone_rtt_ms: None,
                 link_mbit_s: None,
                 source_address: SOURCE_ADDRESS,
                 route: Route::Local(source.address),
@@ -69,6 +70,7 @@ impl Cluster {
             Endpoint {
                 node: MIRROR,
                 zone_index: 1,
+                zone_rtt_ms: None,
                 link_mbit_s: None,
                 source_address: Ipv4Addr::LOCALHOST.into(),
                 route: Route::Local(peer_address),
