@@ -35,9 +35,7 @@ Writing the client's tests showed that a number bound is not enough. A retired q
 number, and so forge a receipt, or give an old checkpoint a future time, and so forge `expired`. Proofs of a closed era are
 now bounded by the closing checkpoint's time, and their updates by that time plus `max_ttl_ms`.
 
-Not closed: a node that lacks a closed era's checkpoints verifies them forward, by certificate, so that era's quorum can lead it onto a false
-branch. It then gets no watermark, and answers no read. Verifying backward from the closing header
-would close this, at the cost of downloading every header of the era before the first chunk.
+A node that lacked a closed era's checkpoints still verified them forward, by certificate, until [anchors](closed-era-anchors.md) were added.
 
 ## What went wrong
 

@@ -148,11 +148,10 @@ Its findings all concern what a closed era's keys can sign, or addresses:
 [ancestors](bug-closed-era-proves-any-ancestor.md), [framed servers](bug-closed-era-frames-honest-servers.md),
 [mirrors outside their era](bug-mirror-current-outside-its-era.md) and [wrong addresses](bug-wrong-era-addresses-are-final.md).
 
-**Open.** A closed era's history is verified forward, by its own certificates, although the table holds its closing header. The following was read, and not run.
+It also found that a closed era's history was verified forward, by its own certificates, although the table holds its closing header.
 
 - A node that catches up can be led onto a false branch, even with a pinned era. Forged totals then overflow in `ChunkSlot::list_slots` and `SnapshotAssembler::new`.
 - A repair of consecutive lost manifests accepts a forged one whose child is lost too. Its totals decide where its chunks are written.
 - The pages of an absence proof are linked by number, so a page within a closed era can be forged.
 
-Verifying a closed era's headers backward from its closing header would end the first two. It needs a request for headers alone, or a repair that starts at the end of a gap.
-The third needs each page to name the digest of the next.
+[Anchors](closed-era-anchors.md) have closed all three.

@@ -5,7 +5,7 @@ use std::{collections::VecDeque, io::Read, sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use quorumsync_types::{
     CheckpointHeader, CheckpointNumber, CheckpointProof, ChunkPosition, EraTable, Genesis,
-    Manifest, ManifestWindow, Outcome, Snapshot, VerifiedChunk,
+    HeaderRange, Manifest, ManifestWindow, Outcome, Snapshot, VerifiedChunk,
 };
 
 use crate::{
@@ -86,6 +86,12 @@ impl ArchiveReader {
 
     pub fn read_manifest(&self, number: CheckpointNumber) -> Result<Manifest> {
         self.read_segment(number, |segment| Ok(segment.get_manifest(number).clone()))
+    }
+
+    pub fn read_headers(&self, range: HeaderRange) -> Result<Vec<CheckpointHeader>> {
+        let read_header =
+            |number| self.read_segment(number, |segment| Ok(segment.get_manifest(number).header));
+        range.iter_numbers().map(read_header).collect()
     }
 
     pub fn prove_checkpoint(&self, number: CheckpointNumber) -> Result<CheckpointProof> {

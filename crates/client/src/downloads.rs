@@ -31,6 +31,7 @@ impl NodeClient {
         let verify_window = || decode::<ManifestWindow>(&bytes)?.verify(eras);
         let window = self.verify_in_any_era(eras, verify_window).await?;
         require_match(window.first_number() == first, "the request", window.first_number())?;
+        self.verify_anchor(&window.certificate().header, eras).await?;
         Ok(window)
     }
 
@@ -77,6 +78,7 @@ impl MirrorClient {
             let verify_offer = || SnapshotAssembler::new(decode(&offer)?, eras, account_count);
             let assembler = mirror.verify_in_any_era(eras, verify_offer).await?;
             require_match(assembler.header().number == number, "the request", number)?;
+            mirror.verify_anchor(assembler.header(), eras).await?;
             Ok(assembler)
         });
         let assembler = &Mutex::new(assembler.await?);

@@ -32,17 +32,23 @@ impl NodeClient {
         fetch_json::<EraStatus>(request, ReplyLimits::STATUS).await.map(drop)
     }
 
-    /// Runs `verify` on a reply of this node, and again after an update if that is of a later era.
+    /// Runs `verify` on a reply of this node, and again after fetching the later eras or the anchor that
+    /// it has asked for.
     pub async fn verify_in_any_era<T>(
         &self,
         eras: &EraTable,
         verify: impl Fn() -> Result<T, InvalidData>,
     ) -> Result<T, ClientError> {
-        match verify() {
-            Err(InvalidData::UnknownEra(_)) => self.update_eras(eras).await?,
-            result => return Ok(result?),
+        let mut result = verify();
+        if let Err(InvalidData::UnknownEra(_)) = result {
+            self.update_eras(eras).await?;
+            result = verify();
         }
-        Ok(verify()?)
+        while let Err(InvalidData::MissingAnchor(number)) = result {
+            self.fetch_anchor(number, eras).await?;
+            result = verify();
+        }
+        Ok(result?)
     }
 
     /// Fetches the eras that the proofs of `reply` name. Their verification reports a failure.

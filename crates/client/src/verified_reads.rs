@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use quorumsync_types::{
-    AbsenceProof, AccountId, CheckpointHeader, CheckpointNumber, EraTable, InvalidData, Manifest,
-    Nonce, UpdateId, read_unix_ms, require_match,
+    AbsenceCursor, AbsenceProof, AccountId, CheckpointHeader, CheckpointNumber, EraTable,
+    InvalidData, Manifest, Nonce, UpdateId, read_unix_ms, require_match,
 };
 
 use crate::{
@@ -51,6 +51,7 @@ impl NodeClient {
         require_match(has_accounts, "the request", reply.context.checkpoint)?;
         self.verify_consistency(&reply.context, consistency, eras).await?;
         check_age(&reply.context, consistency, sent_at_ms)?;
+        self.verify_anchor(&header, eras).await?;
         Ok(reply)
     }
 
@@ -86,6 +87,8 @@ impl NodeClient {
         if reply.status == UpdateStatus::Saved || reply.update.is_some() || reply.proof.is_some() {
             let update = self.verify_in_any_era(eras, || reply.verify(eras)).await?;
             require_match(update.id == id, "the request", context.checkpoint)?;
+            let proof = reply.proof.as_ref().expect("a verified update has a proof");
+            self.verify_inclusion_anchor(update.checkpoint, proof, eras).await?;
             if update.checkpoint != context.checkpoint
                 || matches!(consistency, Consistency::Fresh(_))
             {
@@ -132,6 +135,11 @@ impl NodeClient {
             let reply = self.get_history(account, query).await?;
             require_match(reply.account == account, "the request", reply.context.checkpoint)?;
             self.verify_in_any_era(eras, || reply.verify(query, eras)).await?;
+            let numbers =
+                Vec::from_iter(reply.list_groups().map(|entries| entries[0].update.checkpoint));
+            for (number, proof) in numbers.into_iter().zip(&reply.proofs) {
+                self.verify_inclusion_anchor(number, proof, eras).await?;
+            }
             if let Consistency::Fresh(_) = consistency {
                 let header = self.verify_context(&reply.context, eras).await?;
                 self.verify_freshness(reply.freshness.as_ref(), &header, consistency, eras)?;
@@ -151,6 +159,7 @@ impl NodeClient {
         let reply = self.get_checkpoint(number).await?;
         let manifest = self.verify_in_any_era(eras, || reply.verify(eras)).await?;
         require_match(manifest.header.number == number, "the request", manifest.header.number)?;
+        self.verify_anchor(&manifest.header, eras).await?;
         Ok(manifest)
     }
 
@@ -210,19 +219,19 @@ impl NodeClient {
         through: CheckpointNumber,
         eras: &EraTable,
     ) -> Result<(), ClientError> {
-        let mut next = Some(through).filter(|&number| number != CheckpointNumber::GENESIS);
-        while let Some(through) = next {
-            let reply =
-                self.get_absence(id, through).await.map_err(|error| match error.code() {
-                    Some(ErrorCode::NotFound) => {
-                        let detail =
-                            format!("the mirror does not prove that {id} is absent: {error}");
-                        InvalidData::malformed("status", detail).into()
-                    }
-                    _ => error,
-                })?;
+        let mut next = (through != CheckpointNumber::GENESIS).then(|| AbsenceCursor::from(through));
+        while let Some(cursor) = next {
+            let reply = self.get_absence(id, cursor.through).await.map_err(|error| match error
+                .code()
+            {
+                Some(ErrorCode::NotFound) => {
+                    let detail = format!("the mirror does not prove that {id} is absent: {error}");
+                    InvalidData::malformed("status", detail).into()
+                }
+                _ => error,
+            })?;
             let proof = reply.proof.decode_value::<AbsenceProof>()?;
-            next = self.verify_in_any_era(eras, || proof.verify(eras, id, through)).await?;
+            next = self.verify_in_any_era(eras, || proof.verify(eras, id, cursor)).await?;
         }
         Ok(())
     }

@@ -9,7 +9,7 @@ use std::sync::{
 
 use axum::{
     Json, Router,
-    extract::Query,
+    extract::{Path, Query},
     routing::{get, post},
 };
 use quorumsync_client::{NodeClient, api::*, open_era_file};
@@ -66,6 +66,8 @@ async fn era_file_keeps_a_chain_of_several_pages_and_never_shrinks() {
 async fn closed_era_gives_no_fresh_answer_and_proves_nothing_after_its_end() {
     let closed_at_ms = read_unix_ms();
     let ledger = create_ledger(closed_at_ms, 1);
+    // These limits hold without anchors.
+    ledger.eras.trust_closed_eras();
     let bounded = Consistency::Bounded(std::time::Duration::from_secs(60));
     let as_of = Consistency::AsOf(CheckpointNumber(5));
     for (timestamp_ms, consistency, is_accepted) in [
@@ -141,4 +143,46 @@ async fn closed_era_cannot_prove_a_current_header_as_the_ancestor_of_its_own() {
     let result = mirror.get_verified_balances(&[AccountId(0)], Consistency::Current, &eras).await;
     let error = result.unwrap_err();
     assert!(format!("{error:?}").contains("parent header"), "{error:?}");
+}
+
+/// Returns the headers from checkpoint 5, which is that of `proof`, through checkpoint 1,000.
+fn extend_chain(proof: &Base64) -> Vec<CheckpointHeader> {
+    let first = proof.decode_value::<BalanceProof>().unwrap().checkpoint.certificate.header;
+    let create_child = |parent: &CheckpointHeader| {
+        let (number, parent_digest) = (parent.number.next(), parent.compute_digest());
+        (number.0 <= 1_000).then_some(CheckpointHeader { number, parent_digest, ..*parent })
+    };
+    std::iter::successors(Some(first), create_child).collect()
+}
+
+#[tokio::test]
+async fn closed_era_proves_only_the_balance_that_precedes_its_closing_header() {
+    let (number, now_ms) = (CheckpointNumber(5), read_unix_ms());
+    let replies = [5, 6].map(|balance| {
+        let (ledger, consistency) = (TestLedger::new(1, 4, 2), Consistency::AsOf(number));
+        create_balances_reply_with(&ledger, number, now_ms, consistency, balance)
+    });
+    let chains = replies.each_ref().map(|reply| extend_chain(reply.proof.as_ref().unwrap()));
+    for (reply_index, chain_index) in [(0, 0), (1, 0), (1, 1)] {
+        let ledger = TestLedger::new(1, 4, 2);
+        let (next, closing) = (ledger.describe_era(&[4], &[]), *chains[0].last().unwrap());
+        ledger.append_transition(ledger.create_transition(next, closing));
+        let (reply, headers) = (replies[reply_index].clone(), chains[chain_index].clone());
+        let get_headers = async move |Path(first): Path<usize>, Query(HeadersQuery { last })| {
+            encode(&headers[first - 5..=last as usize - 5].to_vec())
+        };
+        let router = Router::new()
+            .route("/v1/balances", post(async move || Json(reply)))
+            .route("/v1/checkpoints/{first}/headers", get(get_headers));
+        let (mirror, consistency) = (start_mirror(router).await, Consistency::AsOf(number));
+        match mirror.get_verified_balances(&[AccountId(0)], consistency, &ledger.eras).await {
+            Ok(_) => assert_eq!(reply_index, 0),
+            Err(error) => {
+                assert!(
+                    reply_index == 1 && format!("{error:?}").contains("end of the era"),
+                    "{error:?}"
+                )
+            }
+        }
+    }
 }

@@ -14,6 +14,8 @@ use crate::errors::{VerificationError, convert_file_error};
 
 /// A ledger's genesis file, which is all that this package trusts. Changes of the committee are
 /// verified as they are met, and saved in eras.json beside that file.
+///
+/// A read of a closed era downloads the headers up to that era's end, unless `trust_closed_eras` is set.
 #[pyclass(frozen, module = "quorumsync")]
 pub struct Ledger {
     pub genesis: Genesis,
@@ -23,12 +25,16 @@ pub struct Ledger {
 #[pymethods]
 impl Ledger {
     #[new]
-    fn new(genesis_path: PathBuf) -> PyResult<Self> {
+    #[pyo3(signature = (genesis_path, *, trust_closed_eras = false))]
+    fn new(genesis_path: PathBuf, trust_closed_eras: bool) -> PyResult<Self> {
         let genesis = read_genesis(&genesis_path)
             .map_err(|error| convert_file_error(&genesis_path, error))?;
         let era_path = locate_era_file(&genesis_path);
         let eras = open_era_file(&genesis, &era_path)
             .map_err(|error| convert_file_error(&era_path, error))?;
+        if trust_closed_eras {
+            eras.trust_closed_eras();
+        }
         Ok(Self { genesis, eras })
     }
 

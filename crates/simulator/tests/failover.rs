@@ -57,6 +57,7 @@ fn create_plan(seed: u64) -> HerdPlan {
         account_count: 10_000_000,
         max_chunk_bytes: MAX_CHUNK_BYTES,
         outage: Duration::from_secs(10),
+        era_length: None,
         overload_end: None,
         reads_per_second: 2.0,
         read_timeout: READ_TIMEOUT,

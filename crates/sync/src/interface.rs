@@ -217,6 +217,8 @@ pub struct StoreReport {
 #[derive(Debug, Default)]
 pub struct DamageList {
     pub first_manifest: Option<CheckpointNumber>,
+    /// If that is of a closed era, the intact headers after it, which anchor its repair.
+    pub later_headers: Vec<CheckpointHeader>,
     pub chunks: Vec<ExpectedChunk>,
     /// The checkpoints whose outcomes the store needs, with their `outcomes_root`.
     pub outcomes: BTreeMap<CheckpointNumber, Digest>,

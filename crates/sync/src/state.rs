@@ -40,10 +40,9 @@ impl State {
     }
 
     /// Tells whether a valid certificate of `header` is beyond the power of retired keys: it is of the
-    /// newest era, or `header` is on the chain of eras.
+    /// newest era, or `header` matches its anchor.
     pub fn is_binding(&self, header: &CheckpointHeader) -> bool {
-        let next_era = self.config.eras.get_era(header.era.next());
-        next_era.is_none_or(|era| era.is_preceded_by(header))
+        self.config.eras.verify_anchor(header).is_ok()
     }
 
     pub fn list_usable_peers(&self) -> impl Iterator<Item = &Peer> + Clone {

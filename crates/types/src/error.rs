@@ -22,6 +22,9 @@ pub enum InvalidData {
     /// The exception: the source may be right. The verifier has to fetch the later eras.
     #[error("era {0} is not known here yet")]
     UnknownEra(EraNumber),
+    /// The source may be right here too. The verifier has to fetch the later headers of that era.
+    #[error("checkpoint {0} is of a closed era, and not yet linked to its closing checkpoint")]
+    MissingAnchor(CheckpointNumber),
     /// Takes the signatures of a quorum of the previous era on two different closing headers.
     #[error("era {0} already begins after another closing checkpoint")]
     ConflictingEra(EraNumber),

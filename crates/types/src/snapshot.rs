@@ -58,9 +58,9 @@ pub struct SnapshotDigests {
 impl SnapshotDigests {
     pub fn check_state_root(&self, header: &CheckpointHeader) -> Result<(), InvalidData> {
         // Hashes from another level of the tree would also merge to the root.
-        let part_count = (header.account_count as usize * size_of::<u64>()).div_ceil(PART_BYTES);
+        let part_count = (header.account_count as usize).div_ceil(PART_BYTES / size_of::<u64>());
         require_match(
-            self.balance_parts.len() == part_count,
+            self.balance_parts.len() == part_count.max(1),
             "snapshot part count",
             header.number,
         )?;
@@ -111,6 +111,11 @@ impl SnapshotAssembler {
     ) -> Result<Self, InvalidData> {
         let header = offer.checkpoint.verify(eras)?;
         offer.digests.check_state_root(&header)?;
+        require_match(
+            header.account_count >= genesis_account_count,
+            "account_count",
+            header.number,
+        )?;
         let key_column_length =
             (header.account_count - genesis_account_count) as usize * size_of::<PublicKey>();
         Ok(Self {

@@ -3,6 +3,7 @@
 //! An archiver keeps nothing on the node's disk. It lists the archive at each start, and lets the
 //! store prune only segments that this process has itself read back and verified.
 
+mod closed_eras;
 mod coverage;
 mod expiry;
 mod plan;
@@ -253,7 +254,8 @@ impl Context {
                 let url = self.objects.format_url(&path);
                 return Err(ArchiveError::ConflictingCheckpoint { url, number: header.number });
             }
-            Ok(_) | Err(StorageError::Pruned { .. }) => {}
+            Ok(_) => {}
+            Err(StorageError::Pruned { .. }) => self.check_ancestry(&path, &header)?,
             Err(error) => return Err(error.into()),
         }
         segment.verify_payload().map(|()| header.timestamp_ms)

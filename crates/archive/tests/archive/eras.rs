@@ -36,3 +36,24 @@ fn reader_with_only_genesis_learns_every_era_and_rejects_a_wrong_one() {
         assert!(load_eras().is_err_and(|error| error.is_data_loss()), "{}", paths[index]);
     }
 }
+
+#[test]
+fn scrub_finds_pruned_segments_that_the_keys_of_a_closed_era_have_forged() {
+    let (forged_bucket, forged_objects) = create_archive();
+    let mut forger = Node::create(&forged_objects, None);
+    forger.store_chain(&Chain::generate(1, LAST), LAST).unwrap();
+    forger.run_for_seconds(3).unwrap();
+    let (ledger, (bucket, objects)) = (CHAIN.ledger.with_own_table(), create_archive());
+    let mut node = Node::create_archived(&objects, RETENTION_MS);
+    let header =
+        CheckpointHeader { number: CheckpointNumber(100), ..node.store.get_stored_header() };
+    ledger.append_transition(ledger.create_transition(ledger.describe_era(&[1], &[]), header));
+    node.options.eras = ledger.eras.clone();
+    let (mut node, paths) = (node.restart().unwrap(), bucket.list_paths("segments"));
+    node.run_for_seconds(2 * paths.len()).unwrap();
+    assert_eq!(node.get_progress().gaps, []);
+
+    bucket.write_bytes(&paths[0], forged_bucket.read_bytes(&paths[0]));
+    node.run_for_seconds(2 * paths.len()).unwrap();
+    assert_eq!(node.get_progress().gaps, [to_numbers(1, 3)]);
+}

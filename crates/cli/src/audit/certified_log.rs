@@ -2,15 +2,15 @@
 
 use std::{sync::Arc, thread::Scope};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressFinish, ProgressIterator, ProgressStyle};
 use pariter::IteratorExt;
 use quorumsync_archive::ArchiveError;
 use quorumsync_client::ClientError;
 use quorumsync_storage::StorageError;
 use quorumsync_types::{
-    CheckpointHeader, CheckpointNumber, CheckpointProof, Chunk, EraTable, Genesis, Manifest,
-    ManifestWindow,
+    CheckpointHeader, CheckpointNumber, CheckpointProof, Chunk, EraTable, Genesis, HeaderRange,
+    Manifest, ManifestWindow,
 };
 
 use super::History;
@@ -70,8 +70,29 @@ impl CertifiedLog {
     pub fn prove_checkpoint(&self, number: CheckpointNumber) -> Result<CheckpointProof> {
         let window = self.read_window(number)?;
         let proof = CheckpointProof::build(number, &window.manifests, &window.certificate);
-        proof.verify(&self.eras).with_context(|| describe_damage(number))?;
+        self.verify_anchor(&proof.verify(&self.eras).with_context(|| describe_damage(number))?)?;
         Ok(proof)
+    }
+
+    /// Checks that the certified `header`, and so each of its ancestors, is no forgery by retired keys.
+    pub fn verify_anchor(&self, header: &CheckpointHeader) -> Result<()> {
+        let read_headers = |range: HeaderRange| {
+            let through = self.history.get_manifests_through();
+            ensure!(range.last <= through, "the history ends at checkpoint {through}");
+            let mut headers = Vec::new();
+            for window in self.read_windows(range.first, range.last) {
+                headers.extend(window?.manifests.iter().map(|manifest| manifest.header));
+            }
+            headers.truncate(range.iter_numbers().count());
+            Ok(headers)
+        };
+        self.eras.verify_anchor_with(header, read_headers).with_context(|| {
+            format!(
+                "checkpoint {} does not lead to the checkpoint that closed era {}, so retired keys may \
+                 have signed it (--trust-closed-eras accepts a history that ends earlier)",
+                header.number, header.era
+            )
+        })
     }
 
     /// Returns the first held checkpoint before `end` whose time is after `timestamp_ms`, or `end`.

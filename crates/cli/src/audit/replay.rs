@@ -63,6 +63,7 @@ impl<'a> Replay<'a> {
                 })
                 .try_for_each(|result| consume(result?))
         })?;
+        log.verify_anchor(&self.header)?;
         self.state.check_state_root(&self.header)?;
         self.are_balances_confirmed |= !self.state.has_legacy_root();
         Ok(())

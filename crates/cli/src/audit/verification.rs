@@ -55,6 +55,7 @@ pub fn verify_log(
     });
     // A wrong root among the remaining ones precedes any other damage.
     check_roots(&builder, &mut roots).and(result)?;
+    log.verify_anchor(builder.get_header())?;
     let supply: u128 = builder.get_state().get_balances().iter().copied().map(u128::from).sum();
     ensure!(
         supply == log.genesis.supply.into(),

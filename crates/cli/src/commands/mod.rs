@@ -2,6 +2,7 @@
 
 mod certificate;
 mod era;
+mod era_trust;
 mod evidence;
 mod export;
 mod fleet_summary;

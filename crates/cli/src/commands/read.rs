@@ -18,7 +18,7 @@ use quorumsync_types::{AccountId, CheckpointNumber, EraTable, Nonce, UpdateId, r
 use serde::Serialize;
 use serde_json::Value;
 
-use super::{options::Mirrors, print_json};
+use super::{era_trust::EraTrust, options::Mirrors, print_json};
 
 /// Bounds the memory of `balance` to about 1 GiB without `--json`.
 const MAX_ACCOUNTS: usize = 1 << 24;
@@ -75,6 +75,8 @@ pub struct Options {
     /// The ledger's genesis file
     #[arg(long, env = "QUORUMSYNC_GENESIS", value_name = "FILE")]
     genesis: Option<PathBuf>,
+    #[command(flatten)]
+    era_trust: EraTrust,
     /// Print the reply as JSON
     #[arg(long)]
     json: bool,
@@ -197,7 +199,7 @@ impl Options {
     /// Returns `None` unless the answer is to be verified.
     fn load_eras(&self) -> Result<Option<Arc<EraTable>>> {
         let path = self.genesis.as_deref().filter(|_| self.verify);
-        Ok(path.map(open_ledger).transpose()?.map(|(_, eras)| eras))
+        Ok(path.map(open_ledger).transpose()?.map(|(_, eras)| self.era_trust.apply_to(eras)))
     }
 
     fn print_context(&self, context: &ReadContext) -> Result<()> {

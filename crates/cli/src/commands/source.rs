@@ -14,6 +14,7 @@ use quorumsync_node::{
 };
 use quorumsync_types::{CheckpointNumber, EraTable, Genesis};
 
+use super::era_trust::EraTrust;
 use crate::audit::{ArchiveHistory, CertifiedLog, DirectoryHistory, History, MirrorHistory};
 
 #[derive(clap::Args)]
@@ -40,11 +41,14 @@ pub struct Source {
     /// Permit an http endpoint beyond loopback
     #[arg(long)]
     allow_insecure: bool,
+    #[command(flatten)]
+    era_trust: EraTrust,
 }
 
 impl Source {
     pub fn read_ledger(&self) -> Result<(Genesis, Arc<EraTable>)> {
-        Ok(read_ledger(&self.genesis)?)
+        let (genesis, eras) = read_ledger(&self.genesis)?;
+        Ok((genesis, self.era_trust.apply_to(eras)))
     }
 
     /// Returns the path if it names a file or a pipe.

@@ -15,7 +15,7 @@ use quorumsync_node::files::read_ledger;
 use quorumsync_types::{AccountId, CheckpointNumber, Outcome, UpdateId};
 use serde::Serialize;
 
-use super::export::Format;
+use super::{era_trust::EraTrust, export::Format};
 use crate::node_url::NodeUrlParser;
 
 #[derive(clap::Args)]
@@ -46,11 +46,13 @@ pub struct Arguments {
     /// Print JSON Lines with the proofs that `verify` checks offline
     #[arg(long, conflicts_with = "format")]
     proof: bool,
+    #[command(flatten)]
+    era_trust: EraTrust,
 }
 
 impl Arguments {
     pub async fn run(self) -> Result<()> {
-        let (_, eras) = read_ledger(&self.genesis)?;
+        let eras = self.era_trust.apply_to(read_ledger(&self.genesis)?.1);
         let opening = match self.since {
             Some(time) => Consistency::At(Timestamp(time.0.saturating_sub(1))),
             None => Consistency::AsOf(self.from.previous()),

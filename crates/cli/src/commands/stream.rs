@@ -13,7 +13,7 @@ use quorumsync_client::{
 use quorumsync_node::files::open_ledger;
 use quorumsync_types::{AccountId, CheckpointNumber};
 
-use super::options::Mirrors;
+use super::{era_trust::EraTrust, options::Mirrors};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -37,11 +37,13 @@ pub struct Arguments {
     /// The ledger's genesis file
     #[arg(long, env = "QUORUMSYNC_GENESIS", value_name = "FILE")]
     genesis: PathBuf,
+    #[command(flatten)]
+    era_trust: EraTrust,
 }
 
 impl Arguments {
     pub async fn run(self) -> Result<()> {
-        let (_, eras) = open_ledger(&self.genesis)?;
+        let eras = self.era_trust.apply_to(open_ledger(&self.genesis)?.1);
         let (from, mirrors) = (self.from.0, self.mirrors.connect()?);
         let mut subscription = match self.accounts.map(AccountList) {
             Some(accounts) if self.complete => {

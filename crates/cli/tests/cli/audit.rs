@@ -254,3 +254,28 @@ fn export_names_the_account_of_each_applied_opening() {
     let last_cells = Vec::from_iter(csv.lines().filter_map(|row| row.rsplit(',').next()));
     assert_eq!(last_cells, ["opened_account", "2", "3", ""]);
 }
+
+#[test]
+fn history_that_retired_keys_have_forged_fails_although_its_certificates_are_valid() {
+    let ledger = TestLedger::new(1, 4, 2);
+    let [updates, forged] = [0, 10]
+        .map(|first| Vec::from_iter((first..first + 5).map(|nonce| sign_transfer(&ledger, nonce))));
+    let checkpoints = build_checkpoints(&ledger, updates.chunks(1).map(pack_chunks).collect());
+    let transition =
+        ledger.create_transition(ledger.describe_era(&[4], &[]), checkpoints[4].manifest.header);
+    let run_audit = |updates: &[Update], arguments: &str| {
+        let root = store_history(&ledger, updates);
+        let era_file = serde_json::to_vec(&[&transition]).unwrap();
+        fs::write(root.path().join("eras.json"), era_file).unwrap();
+        let mut command = create_command(&format!("{arguments} --genesis genesis.json"));
+        run_command(command.current_dir(root.path()))
+    };
+    for command in ["verify data --through 2", "export balances data --as-of 2"] {
+        run_audit(&updates[..4], command).unwrap();
+        for updates in [&forged[..4], &forged[..2]] {
+            let error = run_audit(updates, command).unwrap_err();
+            assert!(error.contains("retired keys may have signed it"), "{error}");
+        }
+        run_audit(&updates[..2], &format!("{command} --trust-closed-eras")).unwrap();
+    }
+}

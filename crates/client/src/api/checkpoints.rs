@@ -5,7 +5,7 @@ use quorumsync_types::{
     Manifest, require_match,
 };
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 use super::Base64;
 
@@ -33,4 +33,13 @@ impl CheckpointReply {
             Manifest { header, chunks: self.chunks.clone(), cut: self.cut.decode_value()? };
         manifest.check_roots().map(|()| manifest)
     }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct HeadersQuery {
+    /// The last checkpoint, at most 255 after the first.
+    #[param(minimum = 1)]
+    pub last: u64,
 }

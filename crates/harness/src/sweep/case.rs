@@ -190,6 +190,7 @@ impl OverloadCase {
             max_chunk_bytes: MAX_CHUNK_BYTES,
             outage: if self.is_outage() { duration } else { HERD_WARM_UP },
             faults: self.list_cpu_waits().chain(self.list_faults()).collect(),
+            era_length: None,
             overload_end: (!self.is_outage()).then_some(duration),
             reads_per_second: 2.0,
             // On a longer path, an answered read only shows that the mirror satisfies its probes.

@@ -41,6 +41,13 @@ fn herd_trades_chunks_and_leaves_survivors_current() {
 }
 
 #[test]
+fn herd_catches_up_across_a_change_of_era() {
+    for (case, time_s) in [(HerdCase::Zone, 3), (HerdCase::All, -1)] {
+        assert_catch_up(case, &HerdSize { era_change_s: Some(time_s), ..SIZE }, 1.2);
+    }
+}
+
+#[test]
 fn herd_catches_up_while_mirrors_flood_the_zone_links() {
     let size = HerdSize { zone_link_multiple: 1, ..SIZE };
     assert_catch_up(HerdCase::Flood, &size, HerdCase::Flood.get_target_ratio());

@@ -14,8 +14,9 @@ use parking_lot::Mutex;
 use quorumsync_archive::HistorySource;
 use quorumsync_transport::Inbound;
 use quorumsync_types::{
-    CheckpointNumber, ChunkDigest, DataRequest, Envelope, Lease, Manifest, ManifestWindow, Message,
-    NetworkEvent, NodeId, SyncMessage, compute_outcomes_root, encode,
+    CheckpointNumber, ChunkDigest, DataRequest, Envelope, HeaderRange, Lease, MAX_WINDOW_MANIFESTS,
+    Manifest, ManifestWindow, Message, NetworkEvent, NodeId, SyncMessage, compute_outcomes_root,
+    encode,
 };
 use rand::seq::SliceRandom;
 
@@ -63,6 +64,9 @@ impl ReplyFilter {
         let request = match reply {
             SyncMessage::Window(window) => {
                 create_window_request(window.manifests.first()?.header.number)
+            }
+            SyncMessage::Headers(headers) => {
+                DataRequest::Headers(HeaderRange::from_headers(headers)?)
             }
             SyncMessage::Chunk(reply) => DataRequest::Chunk(reply.position),
             &SyncMessage::Outcomes { checkpoint, .. } => DataRequest::Outcomes { checkpoint },
@@ -166,6 +170,19 @@ impl AuthoritySource {
         attempts.into_iter().map(|attempts| attempts.output).collect()
     }
 
+    /// Anchors every checkpoint of a closed era at which a window from `first` can end.
+    fn fetch_anchors(&mut self, first: CheckpointNumber) -> Option<()> {
+        let eras = self.context.eras.clone();
+        let numbers = first..=CheckpointNumber(first.0 + MAX_WINDOW_MANIFESTS as u64 - 1);
+        while let Some(range) = eras.list_missing_headers(numbers.clone(), 1).pop() {
+            self.fetch_batch(&[DataRequest::Headers(range)], |_, reply| match reply {
+                SyncMessage::Headers(headers) => eras.add_range(range, &headers).ok(),
+                _ => None,
+            })?;
+        }
+        Some(())
+    }
+
     fn choose_peer(&self, excluded: &[NodeId]) -> Option<NodeId> {
         let open_requests = self.filter.open_requests.lock();
         let candidates = self.latencies.iter().filter(|(id, _)| !excluded.contains(id));
@@ -195,9 +212,11 @@ impl AuthoritySource {
 impl HistorySource for AuthoritySource {
     fn fetch_window(&mut self, first: CheckpointNumber) -> Option<ManifestWindow> {
         let context = self.context.clone();
+        self.fetch_anchors(first)?;
         let verify_reply = |_, reply| match reply {
             SyncMessage::Window(window) => {
-                window.clone().verify(&context.eras).is_ok().then_some(*window)
+                let header = window.clone().verify(&context.eras).ok()?.certificate().header;
+                context.eras.verify_anchor(&header).is_ok().then_some(*window)
             }
             _ => None,
         };

@@ -7,7 +7,8 @@ use quorumsync_archive::{ArchiveError, ArchiveReader, CheckpointPayload, compute
 use quorumsync_storage::{SavedUpdate, StorageError, StoreReader};
 use quorumsync_types::{
     AccountId, CheckpointHeader, CheckpointNumber, CheckpointProof, ChunkPosition, ChunkSlice,
-    InclusionProof, Manifest, ManifestWindow, Outcome, Snapshot, UpdateView, VerifiedChunk,
+    HeaderRange, InclusionProof, Manifest, ManifestWindow, Outcome, Snapshot, UpdateView,
+    VerifiedChunk,
 };
 
 use super::{ArchiveSource, source::ReadFailure};
@@ -50,6 +51,10 @@ impl History<'_> {
         self.complete_read(number, self.store.read_header(number), |archive| {
             Ok(archive.read_manifest(number)?.header)
         })
+    }
+
+    pub fn read_headers(&self, range: HeaderRange) -> HistoryResult<Vec<CheckpointHeader>> {
+        range.iter_numbers().map(|number| self.read_header(number)).collect()
     }
 
     pub fn require_manifest(&self, number: CheckpointNumber) -> HistoryResult<Arc<Manifest>> {

@@ -76,6 +76,9 @@ impl ArchiveSource {
                     let header = archive.read_manifest(checkpoint)?.header;
                     archive.read_chunk(position)?.map(|chunk| create_chunk_reply(&header, chunk))
                 }
+                DataRequest::Headers(range) => {
+                    Some(SyncMessage::Headers(archive.read_headers(range)?))
+                }
                 DataRequest::Outcomes { .. } => Some(SyncMessage::Outcomes {
                     checkpoint,
                     outcomes: archive.read_outcomes(checkpoint)?,

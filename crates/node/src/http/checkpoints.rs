@@ -1,14 +1,16 @@
 //! Routes for certified checkpoints and their chunks.
 
 use bytes::Bytes;
-use quorumsync_client::api::{ApiError, Base64, CheckpointReply, Consistency, ErrorCode};
-use quorumsync_types::{CheckpointNumber, ChunkPosition, encode};
+use quorumsync_client::api::{
+    ApiError, Base64, CheckpointReply, Consistency, ErrorCode, HeadersQuery,
+};
+use quorumsync_types::{CheckpointNumber, ChunkPosition, HeaderRange, MAX_RANGE_HEADERS, encode};
 
 use super::{
     caller::Caller,
     encoded_json::EncodedJson,
     error::{HttpError, HttpResult},
-    extract::Path,
+    extract::{Path, Query},
     parameters::{BinaryReplies, CheckpointPath, PartPath},
 };
 use crate::archive::{History, HistoryResult};
@@ -92,4 +94,28 @@ pub(super) async fn get_window(
 ) -> HttpResult<Bytes> {
     caller.wait_for_consistency(Consistency::AtLeast(number)).await?;
     caller.read_history(move |history| Ok(encode(&history.read_window(number)?).into())).await
+}
+
+/// Read up to 256 headers from this checkpoint on, as an encoded `Vec<Header>`.
+#[utoipa::path(
+    get,
+    path = "/v1/checkpoints/{number}/headers",
+    params(CheckpointPath, HeadersQuery),
+    responses(BinaryReplies)
+)]
+pub(super) async fn get_headers(
+    caller: Caller,
+    Path(first): Path<CheckpointNumber>,
+    Query(query): Query<HeadersQuery>,
+) -> HttpResult<Bytes> {
+    let range = HeaderRange { first, last: CheckpointNumber(query.last) };
+    if !range.is_valid() {
+        let detail = format!(
+            "{first} to {} is not a range of 1 to {MAX_RANGE_HEADERS} checkpoints after genesis",
+            range.last
+        );
+        return Err(ApiError::invalid_field("last", detail).into());
+    }
+    caller.wait_for_consistency(Consistency::AtLeast(range.last)).await?;
+    caller.read_history(move |history| Ok(encode(&history.read_headers(range)?).into())).await
 }

@@ -121,6 +121,7 @@ pub(crate) fn create_router(
         .routes(routes!(checkpoints::get_chunk))
         .routes(routes!(checkpoints::get_outcomes))
         .routes(routes!(checkpoints::get_window))
+        .routes(routes!(checkpoints::get_headers))
         .routes(routes!(eras::get_eras))
         .routes(routes!(status::get_status))
         .routes(routes!(status::get_evidence))

@@ -10,8 +10,8 @@ use quorumsync_sync::{
     Command, Completion, DamageList, ExpectedChunk, Job, SyncConfig, SyncMachine,
 };
 use quorumsync_types::{
-    CheckpointNumber, DataRequest, EraTable, Message, NodeId, Now, SyncMessage, VerifiedWindow,
-    encoded_len,
+    CheckpointHeader, CheckpointNumber, DataRequest, EraTable, MAX_RANGE_HEADERS,
+    MAX_WINDOW_MANIFESTS, Message, NodeId, Now, SyncMessage, VerifiedWindow, encoded_len,
 };
 
 use super::{
@@ -164,6 +164,9 @@ impl SyncExecutor {
                 }
             }
         }
+        if let Some(first) = list.first_manifest {
+            list.later_headers = self.read_anchoring_headers(first)?;
+        }
         let mut remaining = &positions[..];
         for _ in 0..MAX_WINDOWS_PER_DAMAGE_LIST {
             let Some(first) = remaining.first() else { break };
@@ -176,6 +179,26 @@ impl SyncExecutor {
                 &remaining[remaining.partition_point(|position| position.checkpoint <= last)..];
         }
         Ok(list)
+    }
+
+    /// Returns the intact headers of a closed era that a window from `first` can hold, and the next one.
+    fn read_anchoring_headers(
+        &self,
+        first: CheckpointNumber,
+    ) -> Result<Vec<CheckpointHeader>, StorageError> {
+        let closing = self.eras.get_current().first_checkpoint.previous();
+        let (mut headers, mut number) = (Vec::new(), first);
+        let window_end = first.0 + MAX_WINDOW_MANIFESTS as u64;
+        while number <= closing.min(self.store.get_manifests_through()) {
+            let header = skip_recoverable(self.store.read_header(number))?;
+            headers.extend(header);
+            number.0 += match header {
+                _ if number.0 < window_end => 1,
+                Some(_) => break,
+                None => MAX_RANGE_HEADERS as u64,
+            };
+        }
+        Ok(headers)
     }
 
     fn locate_chunk(&self, chunk_index: u64) -> Result<Option<ExpectedChunk>, StorageError> {

@@ -14,12 +14,12 @@ use quorumsync_sync::{
 };
 use quorumsync_types::{
     CheckpointHeader, CheckpointNumber, ChunkPosition, ChunkReply, DataClaim, DataRequest,
-    Identity, NodeId, SignedClaim, SyncMessage, UpdateDigest, UpdatesReply,
+    HeaderRange, Identity, NodeId, SignedClaim, SyncMessage, UpdateDigest, UpdatesReply,
 };
 use quorumsync_wire::Codec;
 
 use super::{chunk_encoder::ChunkEncoder, skip_recoverable};
-use crate::archive::ArchiveSource;
+use crate::archive::{ArchiveSource, History};
 
 /// A recent checkpoint with its updates hashed, which all of its reconciliations share.
 struct HashedCheckpoint {
@@ -102,6 +102,7 @@ impl Responder {
                 .store
                 .read_window_prefix(first, length.into())?
                 .map(|window| SyncMessage::Window(Box::new(window))),
+            DataRequest::Headers(range) => self.read_headers(range).map(SyncMessage::Headers),
             DataRequest::Chunk(position) => match self.store.read_chunk_for_peer(position)? {
                 Some(chunk) => {
                     let header = self.store.read_header(position.checkpoint)?;
@@ -143,11 +144,19 @@ impl Responder {
         })
     }
 
+    /// A range may begin in the archive and end in the store.
+    fn read_headers(&self, range: HeaderRange) -> Option<Vec<CheckpointHeader>> {
+        let history = History { store: &self.store, archive: self.get_advertised_archive() };
+        range.is_valid().then(|| history.read_headers(range).ok())?
+    }
+
+    /// Only an authority advertises what it has pruned.
+    fn get_advertised_archive(&self) -> Option<&ArchiveSource> {
+        self.archive_source.as_deref().filter(|_| self.identity.node_id().is_authority())
+    }
+
     fn read_archived_reply(&self, peer: NodeId, request: &DataRequest) -> Option<SyncMessage> {
-        // Only an authority advertises what it has pruned.
-        let source =
-            self.archive_source.as_ref().filter(|_| self.identity.node_id().is_authority());
-        source?
+        self.get_advertised_archive()?
             .read_reply(request, |header, chunk| {
                 self.sign_chunk(peer, header, chunk.position(), chunk.into())
             })

@@ -5,8 +5,9 @@ use std::{cell::OnceCell, ops::Range, sync::Arc, time::Duration};
 use quorumsync_sync::UpdatePadding;
 use quorumsync_types::{
     AccountId, AuthorityIndex, CheckpointHeader, CheckpointNumber, ChunkPosition, Cut, CutEntry,
-    FeedBatch, Genesis, Manifest, Message, Operation, SyncMessage, Update, UpdateId, VerifiedChunk,
-    VerifiedWindow, compute_chunk_list_root, describe_chunks, encode, encoded_len, pack_chunks,
+    EraDescriptor, FeedBatch, Genesis, Manifest, Message, Operation, SyncMessage, Update, UpdateId,
+    VerifiedChunk, VerifiedWindow, compute_chunk_list_root, describe_chunks, encode, encoded_len,
+    pack_chunks,
     testing::{TestLedger, create_owned_feed_batch},
 };
 
@@ -71,7 +72,11 @@ impl Chain {
             let mut bursts = plan.bursts.iter();
             let burst = bursts.find(|(period, _)| time.is_some_and(|time| period.contains(&time)));
             update_count += live_update_count as f64 * burst.map_or(1.0, |&(_, multiple)| multiple);
-            let checkpoint = chain.create_checkpoint(update_count as u64, updates_per_chunk);
+            let is_closing = (plan.era_length).is_some_and(|age| {
+                age.div_duration_f64(plan.checkpoint_interval) as u32 == index + 1
+            });
+            let checkpoint =
+                chain.create_checkpoint(update_count as u64, updates_per_chunk, is_closing);
             chain.snapshots.observe_header(&checkpoint.manifest.header);
             chain.checkpoints.push(checkpoint);
         }
@@ -162,6 +167,7 @@ impl Chain {
         &self,
         cumulative_update_count: u64,
         updates_per_chunk: usize,
+        is_closing: bool,
     ) -> Checkpoint {
         let parent = self.get_header(CheckpointNumber(self.checkpoints.len() as u64));
         let updates: Vec<_> = (parent.cumulative_update_count..cumulative_update_count)
@@ -179,7 +185,12 @@ impl Chain {
         let get_owner = |index: usize| owners[(first_turn + index) % owners.len()];
         let (batches, entries) =
             batch_indexes.map(|index| create_batch(get_owner(index), &updates[index..])).unzip();
-        let cut = Cut { entries, ..Cut::default() };
+        let mut cut = Cut { entries, ..Cut::default() };
+        let members = Vec::from_iter(owners.iter().map(|owner| owner.0));
+        let next_era = is_closing.then(|| self.ledger.describe_era(&members, &[]));
+        if let Some(next) = &next_era {
+            cut = self.ledger.create_closing_cut(cut, next.clone());
+        }
         let header = CheckpointHeader {
             number: parent.number.next(),
             parent_digest: parent.compute_digest(),
@@ -192,6 +203,11 @@ impl Chain {
             chunk_list_root: compute_chunk_list_root(&descriptors),
             ..*parent
         };
+        let era = self.ledger.eras.get_current().number();
+        let header = header.with_era(era, next_era.as_ref().map(EraDescriptor::compute_digest));
+        if let Some(next) = next_era {
+            self.ledger.append_transition(self.ledger.create_transition(next, header));
+        }
         let manifest = Manifest { header, chunks: descriptors, cut };
         let chunks = manifest.verify_chunks(chunks).expect("the manifest describes these chunks");
         Checkpoint { manifest, window: OnceCell::new(), chunks, batches }

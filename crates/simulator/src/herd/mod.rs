@@ -43,6 +43,8 @@ pub struct HerdPlan {
     pub max_chunk_bytes: usize,
     /// The age of the ledger at time 0; at least [`HERD_WARM_UP`].
     pub outage: Duration,
+    /// The age of the ledger at which its first era closes, which must be within the simulation.
+    pub era_length: Option<Duration>,
     pub faults: Vec<(Duration, FaultAction)>,
     /// If it is set, the catch-up of every mirror is measured, from this time on.
     pub overload_end: Option<Duration>,

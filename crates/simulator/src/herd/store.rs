@@ -13,8 +13,8 @@ use quorumsync_sync::{
 };
 use quorumsync_types::{
     CheckpointHeader, CheckpointNumber, CheckpointProof, ChunkPosition, ChunkReply, DataClaim,
-    DataRequest, Evidence, Identity, MAX_WINDOW_MANIFESTS, ManifestWindow, Message, NodeId,
-    SignedClaim, SnapshotOffer, SyncMessage, UpdatesReply, VerifiedChunk, VerifiedEvidence,
+    DataRequest, Evidence, HeaderRange, Identity, MAX_WINDOW_MANIFESTS, ManifestWindow, Message,
+    NodeId, SignedClaim, SnapshotOffer, SyncMessage, UpdatesReply, VerifiedChunk, VerifiedEvidence,
 };
 
 use super::chain::Chain;
@@ -169,6 +169,7 @@ impl SizeOnlyStore {
         let mut snapshots = chain.snapshots.list_retained(self.stored_through);
         Some(match *request {
             DataRequest::Window { first: number, .. }
+            | DataRequest::Headers(HeaderRange { first: number, .. })
             | DataRequest::Chunk(ChunkPosition { checkpoint: number, .. })
                 if number <= self.pruned_through =>
             {
@@ -190,6 +191,11 @@ impl SizeOnlyStore {
                     part,
                     bytes: chain.snapshots.read_part(part)?,
                 }
+            }
+            DataRequest::Headers(range)
+                if range.is_valid() && range.last <= self.get_manifests_through() =>
+            {
+                SyncMessage::Headers(range.iter_numbers().map(|it| *chain.get_header(it)).collect())
             }
             DataRequest::Window { first, length } => {
                 SyncMessage::Window(Box::new(self.read_window(first, length.into())?))

@@ -6,6 +6,7 @@
 mod audits;
 mod base_damage;
 mod chain;
+mod closed_eras;
 mod cluster;
 mod disks;
 mod eras;

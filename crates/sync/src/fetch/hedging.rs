@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use quorumsync_types::ChunkPosition;
+use quorumsync_types::{ChunkPosition, Lane};
 
 use super::{
     Fetcher, Item, Key,
@@ -126,7 +126,7 @@ impl Fetcher {
         // is small near the head.
         let is_urgent = !state.progress.is_lagging()
             && (request.sent_at + TUNING.timeout_margin < self.requests.delivered_through
-                || matches!(key, Key::Window(_)));
+                || key.lane() == Lane::Live);
         let other_work = self.requests.link().estimate_duration(other_bytes).unwrap_or_default();
         let budget_factor =
             if is_last || is_urgent || self.retry_budget.is_available(state) { 1 } else { 4 };
@@ -169,7 +169,7 @@ impl Fetcher {
     /// latencies of a full link, so only the reply to a later request rules out its own link.
     fn is_delay_remote(&self, state: &State, key: Key, request: &Request) -> bool {
         state.progress.mode == Mode::CatchingUp
-            || matches!(key, Key::Window(_))
+            || key.lane() == Lane::Live
             || request.sent_at < self.requests.delivered_through
     }
 
@@ -239,7 +239,7 @@ impl Fetcher {
                     }
                     self.send_hedge(state, events, authority, item);
                 }
-                (None, Key::Window(_)) => {}
+                (None, Key::Window(_) | Key::Headers(_)) => {}
                 // An authority that lacks this chunk lacks the later ones too.
                 (None, Key::Chunk(_)) => return,
             }

@@ -1,7 +1,7 @@
 //! The things that a replica downloads.
 
 use quorumsync_types::{
-    CheckpointNumber, ChunkPosition, DataRequest, Lane, MAX_CHUNK_BYTES, SnapshotPart,
+    CheckpointNumber, ChunkPosition, DataRequest, HeaderRange, Lane, MAX_CHUNK_BYTES, SnapshotPart,
 };
 
 use crate::{ExpectedChunk, peers::Peer};
@@ -13,12 +13,14 @@ const SNAPSHOT_FLAGS: (u64, u32) = (1 << 63, 1 << 31);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Key {
     Window(CheckpointNumber),
+    Headers(HeaderRange),
     Chunk(ChunkPosition),
 }
 
 #[derive(Clone, Debug)]
 pub(crate) enum Item {
     Window(WindowRequest),
+    Headers(HeaderRange),
     Chunk(ExpectedChunk),
     /// A chunk that this replica has. To the server it is an ordinary request.
     Audit(ExpectedChunk),
@@ -38,6 +40,7 @@ impl Key {
     pub fn from_request(request: &DataRequest) -> Option<Self> {
         match *request {
             DataRequest::Window { first, .. } => Some(Self::Window(first)),
+            DataRequest::Headers(range) => Some(Self::Headers(range)),
             DataRequest::Chunk(position) => Some(Self::Chunk(position)),
             DataRequest::SnapshotPart { checkpoint, part } => {
                 Some(Self::Chunk(locate_snapshot_part(checkpoint, part)))
@@ -48,7 +51,7 @@ impl Key {
 
     pub fn lane(self) -> Lane {
         match self {
-            Self::Window(_) => Lane::Live,
+            Self::Window(_) | Self::Headers(_) => Lane::Live,
             Self::Chunk(_) => Lane::Bulk,
         }
     }
@@ -56,6 +59,7 @@ impl Key {
     pub fn is_offered_by(self, peer: &Peer) -> bool {
         match self {
             Self::Window(first) => peer.has_manifest(first),
+            Self::Headers(range) => peer.has_manifest(range.first) && peer.has_manifest(range.last),
             Self::Chunk(position) => peer.has_chunk(position),
         }
     }
@@ -65,6 +69,7 @@ impl Item {
     pub fn to_key(&self) -> Key {
         match self {
             Self::Window(window) => Key::Window(window.first),
+            &Self::Headers(range) => Key::Headers(range),
             Self::Chunk(chunk) | Self::Audit(chunk) => Key::Chunk(chunk.position()),
             &Self::SnapshotPart(number, part) => Key::Chunk(locate_snapshot_part(number, part)),
         }
@@ -75,6 +80,7 @@ impl Item {
             Self::Window(WindowRequest { first, length, .. }) => {
                 DataRequest::Window { first, length }
             }
+            Self::Headers(range) => DataRequest::Headers(range),
             Self::Chunk(ref chunk) | Self::Audit(ref chunk) => DataRequest::Chunk(chunk.position()),
             Self::SnapshotPart(checkpoint, part) => DataRequest::SnapshotPart { checkpoint, part },
         }
@@ -83,6 +89,7 @@ impl Item {
     pub fn estimate_bytes(&self) -> u64 {
         match self {
             Self::Window(window) => window.byte_count,
+            Self::Headers(range) => range.estimate_bytes(),
             Self::Chunk(chunk) | Self::Audit(chunk) => chunk.descriptor().byte_count.into(),
             Self::SnapshotPart(..) => MAX_CHUNK_BYTES as u64,
         }

@@ -9,7 +9,7 @@ use std::{collections::BTreeSet, time::Duration};
 use quorumsync_types::{Lane, NodeId};
 
 use super::{
-    Fetcher, Item, MAX_OVERHEAD_SHARE,
+    Fetcher, MAX_OVERHEAD_SHARE,
     requests::{Phase, RequestId},
 };
 use crate::{events::Events, peers::Peer, state::State};
@@ -45,7 +45,7 @@ impl Fetcher {
             None => (requests.iter())
                 .filter(|&(id, request)| requests.is_link_bound(id, request, now))
                 .map(|(_, request)| &request.item)
-                .find(|item| !matches!(item, Item::Window(_)) && self.is_needed(item)),
+                .find(|item| item.to_key().lane() == Lane::Bulk && self.is_needed(item)),
         };
         let Some(item) = item.cloned() else { return };
         let is_candidate = |peer: &Peer| {

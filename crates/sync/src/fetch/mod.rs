@@ -10,9 +10,10 @@
 //! | `link_probe` | requests beyond the limit of a link that seems full |
 //! | `hedging` | when to request an item twice: within a retry budget, or from an authority during a deficit |
 //!
-//! `windows`, `snapshot` and `repair` only decide what is missing.
+//! `windows`, `headers`, `snapshot` and `repair` only decide what is missing.
 
 mod arrivals;
+mod headers;
 mod hedging;
 #[cfg(test)]
 mod hedging_tests;
@@ -53,6 +54,7 @@ pub(crate) use windows::WindowDemand;
 
 use self::{
     arrivals::Arrivals,
+    headers::HeaderRequests,
     link_probe::LinkProbes,
     lookahead::Lookahead,
     picker::Picker,
@@ -82,6 +84,7 @@ const FULL_PIPELINE_SHARE: f64 = 0.95;
 pub(crate) struct Fetcher {
     pub missing: MissingChunks,
     pub retry_budget: RetryBudget,
+    pub headers: HeaderRequests,
     requests: RequestTable,
     picker: Picker,
     /// For new checkpoints, and for damaged ones.
@@ -103,6 +106,7 @@ impl Fetcher {
         Self {
             missing: MissingChunks::default(),
             retry_budget: RetryBudget::default(),
+            headers: HeaderRequests::default(),
             requests: RequestTable::default(),
             picker: Picker::new(rng),
             window_cursors: Default::default(),
@@ -128,6 +132,7 @@ impl Fetcher {
         self.peak_rate.raise_sum(state.progress.useful_bytes.get_rate(state.now()), state.now());
         let is_full = self.requests.measure_link_use() >= FULL_PIPELINE_SHARE;
         self.lookahead.update_limit(is_full, self.peak_rate.get_sum(state.now()), state.now());
+        let windows = self.request_headers(state, events, windows);
         self.move_window_cursors(windows);
         let review = if state.now() < self.next_review_at {
             Some(self.next_review_at)
@@ -317,7 +322,7 @@ impl Fetcher {
         let (expected, path) = match item {
             Item::Chunk(expected) => (expected.clone(), DeliveryPath::Range),
             Item::Audit(expected) => (expected.clone(), DeliveryPath::Audit),
-            Item::Window(_) | Item::SnapshotPart(..) => return None,
+            Item::Window(_) | Item::Headers(_) | Item::SnapshotPart(..) => return None,
         };
         Some(ReceivedChunk { peer, reply, byte_count, expected, path })
     }
@@ -467,6 +472,7 @@ impl Fetcher {
             Key::Window(first) => {
                 self.window_cursors.iter().any(|cursor| cursor.first == Some(first))
             }
+            Key::Headers(range) => self.headers.is_needed(range),
             Key::Chunk(position) => self.missing.contains(position),
         }
     }

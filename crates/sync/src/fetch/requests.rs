@@ -240,7 +240,7 @@ impl RequestTable {
 
     /// Returns how long `item` may take from a mirror or from an authority, apart from its path time.
     pub fn compute_timeout(&self, state: &State, item: &Item, is_authority: bool) -> Duration {
-        let latencies = &self.latencies[usize::from(!matches!(item, Item::Window(_)))];
+        let latencies = &self.latencies[usize::from(item.to_key().lane() == Lane::Bulk)];
         let [own, other] =
             [is_authority, !is_authority].map(|index| latencies[usize::from(index)].median);
         let median = own.or(other.filter(|&median| median < TUNING.timeout_margin / 3));

@@ -13,7 +13,8 @@ use std::{
 use bytes::Bytes;
 use quorumsync_types::{
     CheckpointHeader, CheckpointNumber, ChunkPosition, DataRequest, ForkProof, IncidentKind,
-    NodeId, Snapshot, SnapshotAssembler, SnapshotOffer, SnapshotPart, SyncMessage, VerifiedWindow,
+    InvalidData, NodeId, Snapshot, SnapshotAssembler, SnapshotOffer, SnapshotPart, SyncMessage,
+    VerifiedWindow,
 };
 
 use super::{Item, LogCache, locate_snapshot_part};
@@ -67,6 +68,8 @@ pub(crate) struct SnapshotDownload {
     previous_assembler: Option<SnapshotAssembler>,
     /// The peers that were asked for an offer in this round, and whether each has answered.
     has_answered: BTreeMap<NodeId, bool>,
+    /// Offers of a closed era that await their anchors. Until then they count as no answer.
+    unanchored_offers: BTreeMap<NodeId, SnapshotOffer>,
     /// After the offers are collected, only the chosen one.
     candidates: BTreeMap<CheckpointNumber, Candidate>,
     /// Key parts that arrived before the one that holds their digest, with their senders.
@@ -86,6 +89,7 @@ impl SnapshotDownload {
             failed_round_count: 0,
             previous_assembler: None,
             has_answered: BTreeMap::new(),
+            unanchored_offers: BTreeMap::new(),
             candidates: BTreeMap::new(),
             unverified: BTreeMap::new(),
             log: LogCache::default(),
@@ -123,7 +127,14 @@ impl SnapshotDownload {
     }
 
     pub fn advance(&mut self, state: &State, events: &mut Events) {
-        let now = state.now();
+        let (now, eras) = (state.now(), &state.config.eras);
+        let is_decided = |_: &NodeId, offer: &mut SnapshotOffer| {
+            self.phase != Phase::CollectingOffers
+                || !eras.lacks_anchor(offer.checkpoint.get_header())
+        };
+        for (peer, offer) in Vec::from_iter(self.unanchored_offers.extract_if(.., is_decided)) {
+            self.handle_offer(state, events, peer, Some(offer));
+        }
         if self.is_vouched(state) {
             self.vouched_at = now;
         }
@@ -211,11 +222,14 @@ impl SnapshotDownload {
             && header.timestamp_ms >= self.min_timestamp_ms
             && !self.candidates.contains_key(&header.number)
         {
-            match SnapshotAssembler::new(
-                offer,
-                &state.config.eras,
-                state.config.genesis_account_count,
-            ) {
+            let eras = &state.config.eras;
+            let assembler =
+                SnapshotAssembler::new(offer.clone(), eras, state.config.genesis_account_count);
+            match assembler.and_then(|assembler| eras.verify_anchor(&header).map(|()| assembler)) {
+                Err(InvalidData::MissingAnchor(_)) => {
+                    self.has_answered.insert(peer, false);
+                    self.unanchored_offers.insert(peer, offer);
+                }
                 Ok(assembler) => {
                     let candidate = Candidate { assembler, sources: BTreeSet::new() };
                     self.candidates.insert(header.number, candidate);
@@ -231,6 +245,11 @@ impl SnapshotDownload {
             }
         }
         true
+    }
+
+    /// Returns the newest checkpoint of an offer that awaits its anchor, which takes the fewest headers.
+    pub fn find_unanchored_number(&self) -> Option<CheckpointNumber> {
+        self.unanchored_offers.values().map(|offer| offer.checkpoint.get_header().number).max()
     }
 
     /// Asks `peer` again once it is back, since its holdings are forgotten.

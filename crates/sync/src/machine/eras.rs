@@ -73,22 +73,14 @@ impl SyncMachine {
         self.state.config.eras.find_era(number).is_supported()
     }
 
-    /// Also refuses a window of a closed era that contradicts this replica's chain. Retired keys may
-    /// have signed it, and they must not halt anybody.
+    /// A window that ends in a closed era must also match its anchor, since retired keys may have signed it.
     pub(super) fn verify_window(
         &mut self,
         window: ManifestWindow,
     ) -> Result<VerifiedWindow, InvalidData> {
         let window = window.verify(&self.state.config.eras)?;
         self.enter_next_era(&window)?;
-        let verified = self.state.progress.verified;
-        let mut headers = window.manifests().iter().map(|manifest| &manifest.header);
-        let child = headers.find(|header| header.number == verified.number.next());
-        if !self.state.is_binding(&window.certificate().header)
-            && child.is_some_and(|child| child.parent_digest != verified.compute_digest())
-        {
-            return Err(InvalidData::Mismatch { field: "parent header", number: verified.number });
-        }
+        self.state.config.eras.verify_anchor(&window.certificate().header)?;
         Ok(window)
     }
 

@@ -2,7 +2,8 @@
 
 use quorumsync_types::{
     CheckpointNumber, DataRequest, Envelope, EraHead, Evidence, FreshnessMessage, Holdings,
-    IncidentKind, Lane, ManifestWindow, Message, NodeId, PollReply, SyncMessage, UpdatesReply,
+    IncidentKind, InvalidData, Lane, ManifestWindow, Message, NodeId, PollReply, SyncMessage,
+    UpdatesReply,
 };
 
 use super::SyncMachine;
@@ -148,6 +149,9 @@ impl SyncMachine {
             }
             SyncMessage::Refusal(request) => return self.handle_refusal(peer, request),
             SyncMessage::Window(window) => return self.handle_window(peer, *window, byte_count),
+            SyncMessage::Headers(headers) => {
+                return self.fetcher.handle_headers(state, events, peer, headers);
+            }
             SyncMessage::Chunk(reply) => return self.handle_chunk(peer, *reply, byte_count),
             SyncMessage::SnapshotOffer(offer) => {
                 return self.handle_snapshot_offer(peer, Some(*offer));
@@ -308,6 +312,9 @@ impl SyncMachine {
             DataRequest::Window { first, .. } => {
                 return self.fetcher.handle_refusal(state, events, Key::Window(first), peer);
             }
+            DataRequest::Headers(range) => {
+                return self.fetcher.handle_refusal(state, events, Key::Headers(range), peer);
+            }
             DataRequest::Chunk(position) => {
                 return self.fetcher.handle_refusal(state, events, Key::Chunk(position), peer);
             }
@@ -357,6 +364,12 @@ impl SyncMachine {
         let (state, events) = (&self.state, &mut self.events);
         let window = match result {
             Ok(window) => window,
+            // Its era has closed since the request.
+            Err(InvalidData::MissingAnchor(_)) => {
+                self.fetcher.cancel_request(key, peer);
+                self.fetcher.headers.invalidate_ranges();
+                return true;
+            }
             Err(error) => {
                 self.fetcher.cancel_request(key, peer);
                 events.report_invalid(peer, IncidentKind::UnsignedGarbage, error);

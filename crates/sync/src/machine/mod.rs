@@ -221,6 +221,8 @@ impl SyncMachine {
             ),
             Completion::DamageListed(damage) => {
                 self.mirror_sources.record_damage(&damage);
+                state.config.eras.add_trusted_headers(&damage.later_headers);
+                self.fetcher.headers.invalidate_ranges();
                 self.repairer.handle_damage(state, events, damage, &mut self.fetcher.missing)
             }
             Completion::ChunkLocated(Some(chunk)) => self.fetcher.request_audit(

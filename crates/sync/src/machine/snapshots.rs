@@ -59,6 +59,8 @@ impl SyncMachine {
         if let Some(download) = &mut self.snapshot {
             download.advance(&self.state, &mut self.events);
         }
+        self.fetcher.headers.snapshot_number =
+            self.snapshot.as_ref().and_then(SnapshotDownload::find_unanchored_number);
         self.apply_snapshot_events();
     }
 

@@ -73,6 +73,7 @@ fn compute_cost(message: &Message, byte_count: usize) -> u64 {
     let base_cost = match message {
         SyncMessage::Updates(reply) if reply.claim.claim.is_contradictory() => proof_cost,
         SyncMessage::Window(_)
+        | SyncMessage::Headers(_)
         | SyncMessage::Chunk(_)
         | SyncMessage::Sketch { .. }
         | SyncMessage::Updates(_)

@@ -101,7 +101,7 @@ impl UploadScheduler {
         // A client spreads its chunk requests over all peers, but they all depend on one window. And
         // reads wait for a recent chunk.
         let is_urgent = match request {
-            DataRequest::Window { .. } => true,
+            DataRequest::Window { .. } | DataRequest::Headers(_) => true,
             DataRequest::Chunk(position) => is_recent(position.checkpoint, state.progress.target),
             _ => false,
         };
@@ -451,6 +451,7 @@ fn estimate_reply_bytes(request: &DataRequest, progress: &Progress) -> u64 {
                 * TUNING.min_cost_bytes as usize
                 / 2
         }
+        DataRequest::Headers(range) => range.estimate_bytes() as usize,
         DataRequest::Chunk(_)
         | DataRequest::Evidence { .. }
         | DataRequest::Outcomes { .. }

@@ -4,6 +4,7 @@
 //! names the next [`EraDescriptor`]. That header's certificate and the descriptor form an
 //! [`EraTransition`], which anybody can verify and append to the [`EraTable`].
 
+mod anchors;
 mod chain;
 mod change;
 mod descriptor;
@@ -14,7 +15,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-pub use self::{chain::*, change::*, descriptor::*, table::*};
+pub use self::{anchors::*, chain::*, change::*, descriptor::*, table::*};
 use crate::{
     AuthorityIndex, Certificate, CheckpointNumber, Committee, EraDigest, EraNumber, Parameters,
     VerifiedCertificate,

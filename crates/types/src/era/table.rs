@@ -5,6 +5,7 @@ use std::{fmt, sync::Arc};
 use append_only_vec::AppendOnlyVec;
 use parking_lot::Mutex;
 
+use super::anchors::Anchors;
 use crate::{
     AuthorityIndex, CheckpointHeader, CheckpointNumber, Committee, Era, EraAuthority,
     EraDescriptor, EraDigest, EraNumber, EraTransition, FIRST_RULES_VERSION, Genesis, InvalidData,
@@ -21,6 +22,7 @@ pub struct EraTable {
     genesis_header: CheckpointHeader,
     /// By number.
     eras: AppendOnlyVec<Era>,
+    pub(super) anchors: Mutex<Anchors>,
     /// Its lock also serializes appends.
     observers: Mutex<Vec<Observer>>,
 }
@@ -74,7 +76,8 @@ impl Genesis {
             parent_certificate: None,
             descriptor,
         };
-        EraTable { genesis_header, eras: vec![era].into(), observers: Mutex::default() }
+        let (anchors, observers) = Default::default();
+        EraTable { genesis_header, eras: vec![era].into(), anchors, observers }
     }
 }
 
@@ -249,6 +252,7 @@ impl EraTable {
         }
         let VerifiedTransition { certificate, next } = transition;
         assert_eq!(next.parent_digest, self.get_current().digest, "transition of another table");
+        self.anchors.lock().add_closing_header(&certificate.header);
         self.eras.push(Era {
             digest: next.compute_digest(),
             first_checkpoint: certificate.header.number.next(),

@@ -6,10 +6,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
-    CheckpointNumber, CheckpointProof, CheckpointVote, ChunkPosition, CommitmentDigest, EraHead,
-    EraTransition, Evidence, FeedFrame, FeedOffer, FeedRequest, ForkProof, Lane, ManifestWindow,
-    MirrorId, NodeId, Outcome, Signed, SignedClaim, SnapshotOffer, SnapshotPart, Stripe,
-    StripePosition, UpdateDigest, deserialize_bounded_vec,
+    CheckpointHeader, CheckpointNumber, CheckpointProof, CheckpointVote, ChunkPosition,
+    CommitmentDigest, EraHead, EraTransition, Evidence, FeedFrame, FeedOffer, FeedRequest,
+    ForkProof, HeaderRange, Lane, MAX_RANGE_HEADERS, ManifestWindow, MirrorId, NodeId, Outcome,
+    Signed, SignedClaim, SnapshotOffer, SnapshotPart, Stripe, StripePosition, UpdateDigest,
+    deserialize_bounded_vec,
 };
 
 /// The most nodes in a sample of peers.
@@ -119,6 +120,11 @@ pub enum SyncMessage {
         )]
         commitments: Vec<CommitmentDigest>,
     },
+    /// The reply to [`DataRequest::Headers`], oldest first.
+    Headers(
+        #[borsh(deserialize_with = "deserialize_bounded_vec::<MAX_RANGE_HEADERS, _>")]
+        Vec<CheckpointHeader>,
+    ),
 }
 
 impl SyncMessage {
@@ -143,6 +149,7 @@ impl SyncMessage {
             Self::AckRequest { lane, .. } => *lane,
             Self::Request(request) | Self::Refusal(request) => request.lane(),
             Self::Window(_)
+            | Self::Headers(_)
             | Self::Sketch { .. }
             | Self::DigestList { .. }
             | Self::Updates(_)
@@ -244,6 +251,8 @@ pub enum DataRequest {
         )]
         commitments: Vec<CommitmentDigest>,
     },
+    /// Asks for headers that anchor a closed era.
+    Headers(HeaderRange),
 }
 
 impl DataRequest {
@@ -258,6 +267,7 @@ impl DataRequest {
     pub fn get_history_checkpoint(&self) -> Option<CheckpointNumber> {
         match *self {
             Self::Window { first: checkpoint, .. }
+            | Self::Headers(HeaderRange { first: checkpoint, .. })
             | Self::Chunk(ChunkPosition { checkpoint, .. })
             | Self::Outcomes { checkpoint } => Some(checkpoint),
             _ => None,
@@ -267,6 +277,7 @@ impl DataRequest {
     pub fn lane(&self) -> Lane {
         match self {
             Self::Window { .. }
+            | Self::Headers(_)
             | Self::Sketch { .. }
             | Self::DigestList { .. }
             | Self::Frames { .. }

@@ -8,9 +8,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::inclusion::{deserialize_chunk_slices, reveal_updates};
 use crate::{
-    CheckpointHeader, CheckpointNumber, CheckpointProof, ChunkDescriptor, ChunkSlice, Domain,
-    EraTable, InvalidData, SliceProof, UpdateId, VerifiedChunk, deserialize_bounded_vec,
-    get_element_range, require_match,
+    CheckpointDigest, CheckpointHeader, CheckpointNumber, CheckpointProof, ChunkDescriptor,
+    ChunkSlice, Domain, EraTable, InvalidData, SliceProof, UpdateId, VerifiedChunk,
+    deserialize_bounded_vec, get_element_range, require_match,
 };
 
 /// The checkpoints in each [`AbsenceProof`] but the last of a series.
@@ -122,15 +122,30 @@ impl GapProof {
     }
 }
 
+/// The checkpoint at which a page has to begin.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct AbsenceCursor {
+    pub through: CheckpointNumber,
+    /// From the previous page. Without it, retired keys could replace the pages of their era.
+    digest: Option<CheckpointDigest>,
+}
+
+/// The cursor of the first page.
+impl From<CheckpointNumber> for AbsenceCursor {
+    fn from(through: CheckpointNumber) -> Self {
+        Self { through, digest: None }
+    }
+}
+
 impl AbsenceProof {
-    /// Verifies that `id` is in no checkpoint after the returned one, up to and including `through`.
-    /// Returns `None` if it is in no earlier one either, and else the `through` of the next page.
+    /// Verifies that `id` is in no checkpoint after the returned cursor, up to and including the given one.
+    /// Returns `None` if it is in no earlier one either. The first page needs its newest header's anchor.
     pub fn verify(
         &self,
         eras: &EraTable,
         id: UpdateId,
-        through: CheckpointNumber,
-    ) -> Result<Option<CheckpointNumber>, InvalidData> {
+        AbsenceCursor { through, digest }: AbsenceCursor,
+    ) -> Result<Option<AbsenceCursor>, InvalidData> {
         let get_phase = |header: &CheckpointHeader| {
             AdmissionPhase::new(id, header.timestamp_ms, eras.max_ttl_ms())
         };
@@ -142,6 +157,12 @@ impl AbsenceProof {
             "the request",
             newest.number,
         )?;
+        match digest {
+            Some(digest) => {
+                require_match(newest.compute_digest() == digest, "the previous page", through)?
+            }
+            None => eras.verify_anchor(&newest)?,
+        }
         let mut oldest = &newest;
         for ancestor in &self.ancestors {
             let is_parent = ancestor.compute_digest() == oldest.parent_digest;
@@ -167,6 +188,9 @@ impl AbsenceProof {
         }
         let is_full = self.ancestors.len() + 1 == ABSENCE_PAGE_LENGTH;
         require_match(is_full, "the end of the absence proof", oldest.number)?;
-        Ok(Some(oldest.number.previous()))
+        Ok(Some(AbsenceCursor {
+            through: oldest.number.previous(),
+            digest: Some(oldest.parent_digest),
+        }))
     }
 }

@@ -54,7 +54,7 @@ fn every_absent_id_has_a_gap_and_no_gap_hides_a_saved_one() {
     let chain = create_chain(&ledger, [(EXPIRY_MS - 1, saved_nonces.clone())]);
     assert_eq!(chain[0].chunks.len(), 5);
     let verify_page = |page: &AbsenceProof, nonce| {
-        page.verify(&ledger.eras, create_id(nonce), CheckpointNumber(1))
+        page.verify(&ledger.eras, create_id(nonce), CheckpointNumber(1).into())
     };
     for nonce in (0..=540).step_by(2) {
         let page = build_page(&chain, create_id(nonce));
@@ -86,8 +86,8 @@ fn pages_must_cover_every_checkpoint_that_can_admit_the_id() {
     let chain = create_chain(&ledger, contents);
     let verify_range = |nonce, first: usize, last, through| {
         let page = build_page(&chain[first - 1..last], create_id(nonce));
-        let next = page.verify(&ledger.eras, create_id(nonce), CheckpointNumber(through));
-        next.map(|next| next.map(|number| number.0)).ok()
+        let next = page.verify(&ledger.eras, create_id(nonce), CheckpointNumber(through).into());
+        next.map(|next| next.map(|cursor| cursor.through.0)).ok()
     };
     assert_eq!(verify_range(500, 76, 203, 204), Some(Some(75)));
     assert_eq!(verify_range(500, 2, 75, 75), Some(None));
@@ -105,5 +105,45 @@ fn pages_must_cover_every_checkpoint_that_can_admit_the_id() {
 
     let mut page = build_page(&chain[1..75], create_id(0));
     page.ancestors.iter_mut().rev().nth(1).unwrap().update_count = 0;
-    assert!(page.verify(&ledger.eras, create_id(0), CheckpointNumber(75)).is_err());
+    assert!(page.verify(&ledger.eras, create_id(0), CheckpointNumber(75).into()).is_err());
+}
+
+/// Returns 200 checkpoints that can admit the ID of `create_id`, and one after its expiry. The tenth
+/// holds `nonces`.
+fn create_expired_chain(ledger: &TestLedger, nonces: &[u64]) -> Vec<Checkpoint> {
+    let list_nonces = |number| if number == 10 { nonces.to_vec() } else { Vec::new() };
+    create_chain(ledger, (1..=201).map(|number| (EXPIRY_MS - 201 + number, list_nonces(number))))
+}
+
+#[test]
+fn later_page_must_have_the_digest_that_the_previous_page_names() {
+    let (ledger, id) = (TestLedger::new(1, 1, 4), create_id(7));
+    let [chain, forged] = [&[1], &[2]].map(|nonces| create_expired_chain(&ledger, nonces));
+    let first_page = build_page(&chain[73..], id);
+    let next = first_page.verify(&ledger.eras, id, CheckpointNumber(201).into()).unwrap().unwrap();
+    assert_eq!(build_page(&chain[..73], id).verify(&ledger.eras, id, next), Ok(None));
+    let error = build_page(&forged[..73], id).verify(&ledger.eras, id, next).unwrap_err();
+    assert_eq!(error.to_string(), "the previous page does not match checkpoint 73");
+}
+
+#[test]
+fn closed_era_cannot_prove_the_absence_of_a_saved_update() {
+    let (ledger, id, through) = (TestLedger::new(1, 1, 4), create_id(7), CheckpointNumber(201));
+    let [chain, forged] = [&[7][..], &[]].map(|nonces| create_expired_chain(&ledger, nonces));
+    let mut headers = vec![chain[200].manifest.header];
+    for _ in 0..5 {
+        let parent = headers[headers.len() - 1];
+        let (number, parent_digest) = (parent.number.next(), parent.compute_digest());
+        headers.push(CheckpointHeader { number, parent_digest, ..parent });
+    }
+    let transition =
+        ledger.create_transition(ledger.describe_era(&[0], &[]), headers.pop().unwrap());
+    ledger.append_transition(transition);
+    let verify_page = |chain: &[Checkpoint]| {
+        build_page(&chain[73..], id).verify(&ledger.eras, id, through.into())
+    };
+    assert_eq!(verify_page(&forged), Err(InvalidData::MissingAnchor(through)));
+    ledger.eras.add_headers(&headers[1..]).unwrap();
+    assert!(matches!(verify_page(&forged), Err(InvalidData::Mismatch { .. })));
+    assert!(verify_page(&chain).is_ok());
 }

@@ -1,4 +1,5 @@
 mod absence;
+mod anchors;
 mod certificates;
 mod encodings;
 mod eras;

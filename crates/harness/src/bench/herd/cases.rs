@@ -52,6 +52,9 @@ pub struct HerdSize {
     /// The `current` reads of each mirror.
     #[arg(long, default_value_t = HerdSize::DEFAULT.reads_per_s, value_parser = value_parser!(u8).range(1..=20))]
     pub reads_per_s: u8,
+    /// Closes the first era this long after the mirrors return, or before it if negative.
+    #[arg(long, allow_negative_numbers = true, value_parser = value_parser!(i64).range(-9..=86_400))]
+    pub era_change_s: Option<i64>,
 }
 
 impl HerdSize {
@@ -69,6 +72,7 @@ impl HerdSize {
         cores: 3.0,
         accounts: 10_000_000,
         reads_per_s: 2,
+        era_change_s: None,
     };
 
     pub(super) fn get_link_bytes_per_second(&self) -> u64 {
@@ -165,6 +169,8 @@ impl HerdCase {
             outage: Duration::from_secs(size.outage_s),
             time_limit: 4 * compute_floor(size) + Duration::from_secs(20),
             faults: Vec::new(),
+            era_length: (size.era_change_s)
+                .map(|time_s| Duration::from_secs(size.outage_s.saturating_add_signed(time_s))),
             overload_end: None,
             reads_per_second: size.reads_per_s.into(),
             read_timeout: READ_TIMEOUT,

@@ -1,0 +1,46 @@
+# Anchoring closed eras
+
+**Problem.** A checkpoint of a closed era was accepted on its own certificate. Whoever collects that era's quorum of retired keys could lead a
+catch-up onto a false branch, supply a false snapshot or repair, and forge a balance or an absence for a client that knew the later era.
+In the simulator, a mirror that verified by certificate stored 100 false manifests, and started from a false snapshot.
+
+## Options
+
+| Option | Cost for a checkpoint D before the end | Verdict |
+|---|---|---|
+| Headers backward from the closing header | 246 to 282 bytes x D | Chosen. No new signature or format, any source serves them, and it covers the history of earlier releases |
+| Whole windows backward | About 8 KiB x D, twice | Thirty times the bytes before the first chunk |
+| f + 1 members of the newest era vouch for a digest | f + 1 requests per window | A herd would load every authority, and could not catch up from mirrors or an archive alone. Clients cannot authenticate authorities |
+| A Merkle root over the era's headers in the closing cut | log D | The right end state, and the only one that protects offline receipts. Every authority would have to hash all old headers before a change, and every server keep the tree. Not built |
+| Skip links in each header | log D | Does nothing for history that exists |
+
+The digests are in the `EraTable`, so sync, the archive's refill and a client's mirrors share what any of them has verified. Each 256th is kept for
+good, and 65,536 others until that cache is full. A catch-up of up to four hours so fetches each header once, and a longer one twice.
+
+A window is requested only when every checkpoint at which it can end has its anchor. Holding an unverified window instead would save one round trip, but a
+forged one would occupy that slot. Ranges are items of the fetcher, and so get its timeouts, hedges and takeover by authorities. Sixteen are in flight, each
+at another source, because new connections start slowly.
+
+Clients anchor by default, since a forged `expired` makes an exchange pay twice. A limit on the distance would not help: the forger chooses the number.
+
+## Measurements
+
+Simulated: `quorumsync-harness bench herd --mirrors 60 --accounts 1000000 --chunk-kib 1280 --reads-per-s 10 --era-change-s T`, seed 1, 40 authorities,
+an outage of 600 s. The slowest mirror's time to `current`, in seconds; the floor is 53.5 s, and 0.4 s for `snapshot`.
+
+| Case | No change of era | It closes 1 s before the return | 10 s after it |
+|---|---|---|---|
+| `zone` | 58.9 | 58.8 | 58.9 |
+| `drip` | 64.7 | 66.4 | 64.5 |
+| `silent-sources` | 56.5 | 56.6 | 56.6 |
+| `dripping-sources` | 57.2 | 57.7 | 57.9 |
+| `snapshot` | 1.9 | 2.3 | 1.9 |
+
+## What else the work found
+
+- `SnapshotAssembler::new` overflowed on a forged `account_count`, and indexed an empty list for a count of 0. It runs before the anchor is checked.
+- A later absence page could start below the requested checkpoint if its header claimed to be expired. The digest link ends that too.
+- A node on a false branch used to stay behind without a reason. An anchored window now proves the contradiction, so it reports a fork.
+- The archive's scrub does not anchor: at one object per 32 checkpoints, a year would block the archiver for a day. It compares each segment with its successor.
+
+**Left.** Anchors are not saved, so a node that is restarted more often than it takes to fetch an era's headers makes no progress, and each command fetches them again.
