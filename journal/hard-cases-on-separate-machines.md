@@ -30,3 +30,13 @@ We expected the bulk transfer to be the problem. It took 1.2 times the floor, le
   Mirrors kept up to 12 feed children meanwhile.
 - Even before the return, with only the seven dripping authorities, a tenth of the checkpoints needed a sketch, and the median mirror had replaced 28 parents.
 - The returning authorities fetched everything from other zones' authorities.
+
+## A committee of 100
+
+**The question.** Do 100 authorities save 20,000 updates/s, and which cost grows fastest with their number? Each checks every signature and talks to 99 others, which takes more cores than one machine has.
+`scenarios/scale/committee-100.toml` runs on the 105 machines of the peak.
+
+## Commitment replay, and a mirror that is 12 million updates behind
+
+**The question.** What do replayed commitments cost 40 authorities at the full rate, and how long does one distant mirror with two sources need? On one machine both have missed their limits at times, and a lack of CPU could never
+be excluded as the cause. `scenarios/scale/replay-and-reconciliation-54.toml` needs 54 machines with 224 cores.

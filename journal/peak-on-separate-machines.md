@@ -96,3 +96,8 @@ The relapse is gone. The clients ran up to 18 s late at some time in this run, s
 
 `committee-change-105.toml` passed. The ledger paused for 0.29 s when 13 standbys were added, 0.61 s when they replaced 13 members, and 0.41 s when the stream rate rose. The 47 mirrors answered every read, and visibility p99 was 0.78 s.
 It had no attackers or faults.
+
+## Resends by observed latency, and returning authorities that download from mirrors
+
+**The questions.** Clients now resend by the latency that they observe, an update's path through the committee is shorter, and a lagging authority downloads from mirrors. Does the committee then save 150,000 updates/s,
+and 100,000 while 13 authorities return? And where are the 0.8 s between an authority's p99 and that of visibility? The committee alone needs over 130 cores at these rates, so the same 105 machines run `ramp-105.toml` and `peak-105.toml`.
