@@ -8,6 +8,7 @@
 //! | `log` | the recent frames of each stripe, which every child reads at its own cursor |
 //! | `relay`, `child` | which children a node takes, and their flow control |
 //! | `refill`, `trial`, `link_use` | fetch the frames that a stripe has not delivered, if that helps |
+//! | `latencies` | measures what checkpoints wait for |
 //! | `framer` | the frames that a root signs |
 //! | `shares` | each stripe's part of the ledger's bytes |
 //! | `pool`, `late`, `reconciler`, `attempt` | turn the batches of a cut into its checkpoint |
@@ -17,6 +18,7 @@ mod child;
 mod feed;
 mod framer;
 mod late;
+mod latencies;
 mod link_use;
 mod log;
 mod pool;
@@ -33,6 +35,7 @@ mod update_set;
 pub(crate) use attempt::Summary;
 pub(crate) use feed::Feed;
 pub(crate) use late::IncompleteGuesses;
+pub(crate) use latencies::{Stage, StageTimer};
 pub(crate) use pool::FeedPool;
 pub(crate) use reconciler::{Reconciler, Resolution};
 pub use update_set::{UpdateSet, derive_sketch_key, is_sketch_size_allowed};

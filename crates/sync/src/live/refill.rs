@@ -280,6 +280,7 @@ impl Refills {
             attempts.overdue_at = overdue_at;
         }
         events.send_message(peer, SyncMessage::Request(request.to_data_request()));
+        events.counters.refills_requested += 1;
         self.requests.insert(peer, request);
         overdue_at
     }

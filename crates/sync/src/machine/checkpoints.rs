@@ -9,7 +9,7 @@ use super::SyncMachine;
 use crate::{
     Job, Payload, StoreReport, WriteReport,
     fetch::{Item, SnapshotDownload, WindowDemand},
-    live::{FeedPool, Resolution},
+    live::{FeedPool, Resolution, Stage},
     progress::is_recent,
     timers::Timer,
     tuning::TUNING,
@@ -45,6 +45,7 @@ impl SyncMachine {
             return false;
         }
         self.state.progress.record_verified(window.certificate().header);
+        self.stages.record_manifest(&self.state, &window.certificate().header);
         self.feed.record_window(&self.state, &mut self.events, (window, next));
         self.fetcher.withdraw_verified_windows(&self.state, &mut self.events);
         let checkpoints = CertifiedCheckpoint::list_in_window(window);
@@ -126,6 +127,7 @@ impl SyncMachine {
             self.fetcher.remove_chunk(&mut self.events, position);
         }
         self.state.progress.record_stored(report.stored);
+        self.stages.record_stored(&self.state);
         self.advertiser.handle_report(&report);
         self.uploads.cache.record_writes(
             &report.held_chunks,
@@ -190,6 +192,7 @@ impl SyncMachine {
             match resolution {
                 Resolution::Complete(chunks, header, updates) => {
                     self.state.progress.prefetched.insert(header.number);
+                    self.stages.enter_stage(&self.state, header.number, Stage::Store);
                     // The children then wait neither for this node's disk nor for hashing.
                     if !self.feed.list_first_children().is_empty() {
                         self.events.start_job(Job::CacheUpdates(header, Payload::Hashed(updates)));
@@ -256,6 +259,7 @@ impl SyncMachine {
             self.backlog.pop_front();
             let (state, events, manifest) = (&self.state, &mut self.events, checkpoint.manifest());
             self.feed.admit_checkpoint(state, &self.pool, manifest);
+            self.stages.enter_stage(state, manifest.header.number, Stage::Correction);
             let guess = self.pool.take_guess(&manifest.cut, state.now());
             if manifest.chunks.is_empty() {
                 self.record_delivery(0, 1.0);

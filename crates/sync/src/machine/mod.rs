@@ -30,7 +30,7 @@ use crate::{
     fork::ForkMonitor,
     freshness::Freshness,
     late_claims::LateClaims,
-    live::{Feed, FeedPool, IncompleteGuesses, Reconciler},
+    live::{Feed, FeedPool, IncompleteGuesses, Reconciler, StageTimer},
     peers::{Directory, Discovery, PeerTable, Poller},
     progress::Progress,
     serve::{Advertiser, IngressLimiter, UploadScheduler},
@@ -68,6 +68,7 @@ pub struct SyncMachine {
     pool: FeedPool,
     reconciler: Reconciler,
     incomplete: IncompleteGuesses,
+    stages: StageTimer,
 
     /// Verified checkpoints that await admission, in order, each with the time of its verification.
     backlog: VecDeque<(CertifiedCheckpoint, Duration)>,
@@ -115,6 +116,7 @@ impl SyncMachine {
             pool: FeedPool::new(config),
             reconciler: Reconciler::default(),
             incomplete: IncompleteGuesses::default(),
+            stages: StageTimer::default(),
             backlog: VecDeque::new(),
             fetcher: Fetcher::new(fork_rng()),
             unverified_chunks: Vec::new(),

@@ -108,6 +108,7 @@ impl SyncMachine {
             banned_peers: peers.list_banned(),
             damaged_item_count: self.repairer.damaged_item_count as u64,
             probe_latencies: self.freshness.compute_latencies(),
+            checkpoint_latencies: self.stages.compute_latencies(),
             counters: self.events.counters,
         }
     }

@@ -53,6 +53,8 @@ pub struct SyncStatus {
     /// Damaged chunks, manifests and index files that await repair.
     pub damaged_item_count: u64,
     pub probe_latencies: ProbeLatencies,
+    #[serde(default)]
+    pub checkpoint_latencies: CheckpointLatencies,
     pub counters: SyncCounters,
 }
 
@@ -65,6 +67,19 @@ pub struct ProbeLatencies {
     pub answered: Percentiles,
     /// From the same time until the store has reached the heights of a quorum.
     pub satisfied: Percentiles,
+}
+
+/// What a mirror's last 256 new checkpoints have waited for, in order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct CheckpointLatencies {
+    /// From the certified timestamp until the manifest is verified. It includes the committee's agreement.
+    pub manifest: Percentiles,
+    /// From then until the feed or refills have delivered the batches.
+    pub feed: Percentiles,
+    /// From then until a sketch has corrected the guess, or until the checkpoint is stored from chunks.
+    pub correction: Percentiles,
+    /// From then until the checkpoint is executed and durable.
+    pub store: Percentiles,
 }
 
 /// Why a replica is not current.
@@ -154,6 +169,9 @@ pub struct SyncCounters {
     pub extra_updates_in_guess: u64,
 
     pub feed_parents_replaced: u64,
+    /// Requests for batches that the feed had not delivered in time.
+    #[serde(default)]
+    pub refills_requested: u64,
     pub chunk_requests_overdue: u64,
     pub messages_rate_limited: u64,
     pub probes_sent: u64,
