@@ -12,7 +12,7 @@ use tokio::task::JoinSet;
 use super::Recorder;
 use super::visibility::VisibilitySampler;
 use super::workload::{UpdatePlan, Workload};
-use crate::record::{Inclusion, Receipt, Submission};
+use crate::record::{Inclusion, Receipt, Record, Submission};
 use crate::scenario::Load;
 
 /// Updates are signed, and released for sending, in slices of this length.
@@ -20,7 +20,9 @@ const SLICE_S: f64 = 0.005;
 const MAX_SIGNED_SLICES: usize = 200;
 
 /// Each reply costs a certificate verification, so updates for one authority share a request.
-const BATCH_INTERVAL_S: f64 = 0.1;
+const SLICES_PER_BATCH: u64 = 20;
+/// Shifts each authority's batches against those of the previous one, as clients are independent.
+const BATCH_OFFSET_SLICES: u64 = 7;
 
 /// With this many batches per authority unanswered the interval is doubled, and it grows with their
 /// square. A stalled cluster so gets the same load in larger batches, and the retries of many small
@@ -47,7 +49,7 @@ impl LoadShare {
 
     /// The senders take turns at each authority's batches, which so keep their size.
     pub fn contains_update(self, plan: &UpdatePlan) -> bool {
-        let batch_number = (plan.scheduled_s / BATCH_INTERVAL_S) as usize;
+        let batch_number = (find_due_slice(plan) / SLICES_PER_BATCH) as usize;
         (batch_number + plan.authority_index) % self.sender_count == self.rank
     }
 
@@ -56,10 +58,17 @@ impl LoadShare {
     }
 }
 
-struct SignedUpdate {
+/// Returns the number of the slice at whose end the batch of `plan` is due.
+fn find_due_slice(plan: &UpdatePlan) -> u64 {
+    let offset = plan.authority_index as u64 * BATCH_OFFSET_SLICES;
+    let slice_number = (plan.scheduled_s / SLICE_S) as u64 + 1;
+    (slice_number + offset).next_multiple_of(SLICES_PER_BATCH) - offset
+}
+
+struct PlannedUpdate {
     plan: UpdatePlan,
-    digest: UpdateDigest,
-    bytes: Bytes,
+    /// `None` if another host sends the update.
+    signed: Option<(UpdateDigest, Bytes)>,
 }
 
 #[derive(Clone, Default)]
@@ -67,8 +76,10 @@ struct Batch {
     updates: Vec<Update>,
     /// The index of each update in the record's submissions.
     submission_indexes: Vec<usize>,
-    /// [`BATCH_INTERVAL_S`] after the scheduled time of the first update.
-    due_s: Option<f64>,
+    /// The index of each sampled update in the record's visibility samples.
+    sample_indexes: Vec<usize>,
+    /// That of the first update.
+    due_slice: Option<u64>,
 }
 
 /// Returns once every update has a result and every sampled one is visible.
@@ -77,38 +88,61 @@ pub async fn run_load(recorder: Arc<Recorder>, share: LoadShare) {
     let mut dispatcher = Dispatcher::new(recorder.clone(), share);
     let timeline = recorder.timeline;
     tokio::task::spawn_blocking(move || sign_slices(&recorder, share, &slice_sender));
-    while let Some((end_s, updates)) = slices.recv().await {
-        timeline.sleep_until(end_s).await;
-        updates.into_iter().for_each(|update| dispatcher.dispatch_update(update));
-        if end_s >= dispatcher.next_flush_s {
-            dispatcher.flush_batches(end_s);
-        }
+    while let Some((slice_number, updates)) = slices.recv().await {
+        timeline.sleep_until(slice_number as f64 * SLICE_S).await;
+        dispatcher.dispatch_updates(updates);
+        dispatcher.flush_batches(slice_number);
     }
-    dispatcher.flush_batches(timeline.read_time_s());
+    dispatcher.flush_batches(u64::MAX);
     dispatcher.submissions.join_all().await;
     dispatcher.visibility.wait_for_samples().await;
 }
 
-/// Signs ahead of the schedule, and sends each slice with the time at which it ends.
+/// Computes the digests of the updates that other hosts sent, which the checker needs. Signing them
+/// during the load would take the cores that time it.
+pub fn add_missing_digests(recorder: &Recorder, share: LoadShare, record: &mut Record) {
+    const UPDATES_PER_ROUND: usize = 1 << 16;
+    if share.sender_count == 1 {
+        return;
+    }
+    let plans = draw_slices(recorder).flat_map(|(_, plans)| plans).take(record.submissions.len());
+    let mut missing = plans.enumerate().filter(|(_, plan)| !share.contains_update(plan)).peekable();
+    while missing.peek().is_some() {
+        let round = Vec::from_iter(missing.by_ref().take(UPDATES_PER_ROUND)).into_par_iter();
+        let digests: Vec<_> = round
+            .map(|(index, plan)| {
+                (index, UpdateDigest::compute(&plan.sign_update(&recorder.ledger)))
+            })
+            .collect();
+        for (index, digest) in digests {
+            record.submissions[index].digest = digest;
+        }
+    }
+}
+
+/// Iterates over the slices of the workload with their numbers, which start at 1.
+fn draw_slices(recorder: &Recorder) -> impl Iterator<Item = (u64, Vec<UpdatePlan>)> {
+    let mut workload = Workload::new(&recorder.scenario, recorder.timeline.start_unix_ms);
+    let slice_count = (recorder.scenario.duration_s / SLICE_S).ceil() as u64;
+    (1..=slice_count).map(move |number| (number, workload.draw_plans(number as f64 * SLICE_S)))
+}
+
+/// Signs ahead of the schedule, and sends each slice with its number.
 fn sign_slices(
     recorder: &Recorder,
     share: LoadShare,
-    slices: &mpsc::Sender<(f64, Vec<SignedUpdate>)>,
+    slices: &mpsc::Sender<(u64, Vec<PlannedUpdate>)>,
 ) {
     // Below this many signatures, waking another thread costs more than it saves.
     const MIN_UPDATES_PER_THREAD: usize = 16;
-    let mut workload = Workload::new(&recorder.scenario, recorder.timeline.start_unix_ms);
     let sign_update = |plan: UpdatePlan| {
-        let bytes = plan.sign_update(&recorder.ledger);
-        SignedUpdate { plan, digest: UpdateDigest::compute(&bytes), bytes }
+        let bytes = share.contains_update(&plan).then(|| plan.sign_update(&recorder.ledger));
+        PlannedUpdate { plan, signed: bytes.map(|bytes| (UpdateDigest::compute(&bytes), bytes)) }
     };
-    let slice_count = (recorder.scenario.duration_s / SLICE_S).ceil() as u64;
-    for end_s in (1..=slice_count).map(|number| number as f64 * SLICE_S) {
-        let mut plans = workload.draw_plans(end_s);
-        // The checker needs the digest of every update.
+    for (slice_number, mut plans) in draw_slices(recorder) {
         plans.retain(|plan| share.is_recorded() || share.contains_update(plan));
         let plans = plans.into_par_iter().with_min_len(MIN_UPDATES_PER_THREAD);
-        if slices.blocking_send((end_s, plans.map(sign_update).collect())).is_err() {
+        if slices.blocking_send((slice_number, plans.map(sign_update).collect())).is_err() {
             return;
         }
     }
@@ -119,7 +153,6 @@ struct Dispatcher {
     share: LoadShare,
     /// By the index of the authority to try first.
     batches: Vec<Batch>,
-    next_flush_s: f64,
     submissions: JoinSet<()>,
     visibility: VisibilitySampler,
 }
@@ -129,51 +162,66 @@ impl Dispatcher {
         Self {
             share,
             batches: vec![Batch::default(); recorder.scenario.cluster.authorities.into()],
-            next_flush_s: 0.0,
             submissions: JoinSet::new(),
             visibility: VisibilitySampler::new(recorder.clone()),
             recorder,
         }
     }
 
-    fn dispatch_update(&mut self, SignedUpdate { plan, digest, bytes }: SignedUpdate) {
-        let UpdatePlan { id, kind, scheduled_s, authority_index, .. } = plan;
-        let submission_index = {
+    fn dispatch_updates(&mut self, updates: Vec<PlannedUpdate>) {
+        let first_index = {
             let submissions = &mut self.recorder.record.lock().submissions;
-            submissions.push(Submission { id, digest, kind, scheduled_s, receipt: None });
-            submissions.len() - 1
+            submissions.extend(updates.iter().map(|PlannedUpdate { plan, signed }| {
+                let UpdatePlan { id, kind, scheduled_s, .. } = *plan;
+                let digest = signed.as_ref().map(|&(digest, _)| digest).unwrap_or_default();
+                Submission { id, digest, kind, scheduled_s, receipt: None }
+            }));
+            submissions.len() - updates.len()
         };
-        if !self.share.contains_update(&plan) {
-            return;
+        for (PlannedUpdate { plan, signed }, submission_index) in
+            updates.into_iter().zip(first_index..)
+        {
+            if let Some((_, bytes)) = signed {
+                self.dispatch_update(&plan, submission_index, bytes);
+            }
         }
-        let Ok(update) = Update::parse(bytes.clone()) else {
-            return self.post_malformed_update(authority_index, bytes);
-        };
-        if self.share.is_recorded() {
-            self.visibility.sample_update(&plan);
-        }
-        let batch = &mut self.batches[authority_index];
-        batch.updates.push(update);
-        batch.submission_indexes.push(submission_index);
-        batch.due_s.get_or_insert(scheduled_s + BATCH_INTERVAL_S);
     }
 
-    fn flush_batches(&mut self, now_s: f64) {
+    fn dispatch_update(&mut self, plan: &UpdatePlan, submission_index: usize, bytes: Bytes) {
+        let Ok(update) = Update::parse(bytes.clone()) else {
+            return self.post_malformed_update(plan.authority_index, bytes);
+        };
+        let batch = &mut self.batches[plan.authority_index];
+        if self.share.is_recorded() {
+            batch.sample_indexes.extend(self.visibility.sample_update(plan, submission_index));
+        }
+        batch.updates.push(update);
+        batch.submission_indexes.push(submission_index);
+        batch.due_slice.get_or_insert_with(|| find_due_slice(plan));
+    }
+
+    /// Submits the batches that are due at the end of the slice `slice_number`.
+    fn flush_batches(&mut self, slice_number: u64) {
         while self.submissions.try_join_next().is_some() {}
         let congestion =
             self.submissions.len() as f64 / (CONGESTED_BATCH_COUNT * self.batches.len()) as f64;
-        self.next_flush_s = now_s + BATCH_INTERVAL_S * (1.0 + congestion.powi(2));
+        let delay_slices = (SLICES_PER_BATCH as f64 * congestion.powi(2)) as u64;
         for authority_index in 0..self.batches.len() {
-            let batch = std::mem::take(&mut self.batches[authority_index]);
-            self.submit_batch(authority_index, batch);
+            let batch = &mut self.batches[authority_index];
+            if let Some(due_slice) =
+                batch.due_slice.filter(|due_slice| due_slice + delay_slices <= slice_number)
+            {
+                let batch = std::mem::take(batch);
+                self.submit_batch(authority_index, batch, due_slice as f64 * SLICE_S);
+            }
         }
     }
 
-    fn submit_batch(&mut self, authority_index: usize, batch: Batch) {
-        let Batch { updates, submission_indexes, due_s: Some(due_s) } = batch else { return };
+    fn submit_batch(&mut self, authority_index: usize, batch: Batch, due_s: f64) {
+        let Batch { updates, submission_indexes, sample_indexes, .. } = batch;
         let recorder = self.recorder.clone();
         self.submissions.spawn(async move {
-            record_delay(&recorder, due_s);
+            record_send_time(&recorder, due_s, &sample_indexes);
             let record_results = |results: Vec<IndexedResult>| {
                 let received_s = recorder.timeline.read_time_s();
                 let submissions = &mut recorder.record.lock().submissions;
@@ -208,8 +256,14 @@ impl Dispatcher {
 }
 
 /// Reads the clock under the record's lock, so that the wait for it counts.
-fn record_delay(recorder: &Recorder, due_s: f64) {
+fn record_send_time(recorder: &Recorder, due_s: f64, sample_indexes: &[usize]) {
     let mut record = recorder.record.lock();
+    let sent_s = recorder.timeline.read_time_s();
     let max_delay_s = record.load_delays_s.entry(due_s as u64).or_default();
-    *max_delay_s = max_delay_s.max(recorder.timeline.read_time_s() - due_s);
+    *max_delay_s = max_delay_s.max(sent_s - due_s);
+    for &index in sample_indexes {
+        if let Some(sample) = record.visibility_samples.get_mut(index) {
+            sample.sent_s = sent_s;
+        }
+    }
 }

@@ -29,7 +29,7 @@ use quorumsync_types::{CheckpointHeader, NodeId};
 use tokio::task::JoinSet;
 
 use self::evidence::EvidenceCollector;
-pub use self::load::{LoadShare, run_load};
+pub use self::load::{LoadShare, add_missing_digests, run_load};
 use self::monitor::HostMonitor;
 pub use self::recorder::{Recorder, await_reply};
 use crate::host::telemetry::TelemetrySource;

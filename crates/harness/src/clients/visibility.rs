@@ -42,22 +42,28 @@ impl VisibilitySampler {
         }
     }
 
-    /// Starts to watch for the update of `plan` if a sample is due.
-    pub fn sample_update(&mut self, plan: &UpdatePlan) {
-        let UpdatePlan { scheduled_s, kind, id, .. } = *plan;
+    /// Starts to watch for the update of `plan` if a sample is due, and returns that sample's index.
+    pub fn sample_update(&mut self, plan: &UpdatePlan, submission_index: usize) -> Option<usize> {
+        let UpdatePlan { scheduled_s, kind, id, authority_index, .. } = *plan;
         if kind != SubmissionKind::Original || scheduled_s < self.next_sample_s {
-            return;
+            return None;
         }
         let group_index = self.rng.random_range(0..self.groups.len());
-        let Some(&mirror) = self.groups[group_index].iter().choose(&mut self.rng) else {
-            return;
-        };
+        let &mirror = self.groups[group_index].iter().choose(&mut self.rng)?;
         // A fixed gap could lock the samples to one phase of the batch interval.
         let mean_gap_s = 1.0 / (SAMPLE_RATE * self.groups.len() as f64);
         self.next_sample_s = scheduled_s + self.rng.random_range(0.0..2.0 * mean_gap_s);
         let sample_index = {
             let samples = &mut self.recorder.record.lock().visibility_samples;
-            samples.push(VisibilitySample { group_index, scheduled_s, visible_s: f64::INFINITY });
+            samples.push(VisibilitySample {
+                group_index,
+                mirror,
+                authority_index,
+                submission_index,
+                scheduled_s,
+                sent_s: f64::INFINITY,
+                visible_s: f64::INFINITY,
+            });
             samples.len() - 1
         };
         let recorder = self.recorder.clone();
@@ -68,6 +74,7 @@ impl VisibilitySampler {
                 sample.visible_s = recorder.timeline.read_time_s();
             }
         });
+        Some(sample_index)
     }
 
     pub async fn wait_for_samples(self) {

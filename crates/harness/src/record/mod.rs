@@ -113,7 +113,13 @@ pub struct Inclusion {
 pub struct VisibilitySample {
     /// The index in [`crate::metrics::list_visibility_groups`] of the mirrors drawn from.
     pub group_index: usize,
+    pub mirror: NodeId,
+    /// The authority that the workload assigns to the update.
+    pub authority_index: usize,
+    pub submission_index: usize,
     pub scheduled_s: f64,
+    /// When the client library got the update.
+    pub sent_s: f64,
     /// Infinite while the mirror has not reported the update as saved.
     pub visible_s: f64,
 }

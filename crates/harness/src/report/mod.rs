@@ -5,6 +5,7 @@ mod activity_text;
 mod charts;
 mod html;
 mod summary;
+mod visibility;
 
 use std::collections::BTreeMap;
 
@@ -16,6 +17,7 @@ use self::activity::{ActivityReporter, Group, Herd};
 pub use self::charts::create_charts;
 pub use self::html::render_html;
 pub use self::summary::Summary;
+use self::visibility::{VisibilityTrace, list_visibility_traces};
 use crate::byzantine::{ActionCounts, ActionKind};
 use crate::checker::{Checker, SkippedCheck, Violation};
 use crate::metrics::{Metrics, Scope, list_rss_peaks};
@@ -63,6 +65,7 @@ pub struct Report {
     pub herds: Vec<Herd>,
     pub memory: Vec<MemoryInterval>,
     pub statuses: Vec<StatusSummary>,
+    pub visibility: Vec<VisibilityTrace>,
     /// Byzantine nodes are part of the harness, so their crashes are failures of the set-up.
     pub byzantine_crashes: Vec<Crash>,
 }
@@ -143,6 +146,7 @@ impl Report {
             herds: reporter.describe_herds(),
             memory: list_memory_intervals(checker),
             statuses: record.status_summaries.clone(),
+            visibility: list_visibility_traces(checker),
             byzantine_crashes: record
                 .crashes
                 .iter()

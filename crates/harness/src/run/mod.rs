@@ -17,7 +17,7 @@ use quorumsync_types::{NodeId, read_unix_ms};
 
 pub use self::arguments::RunArguments;
 use crate::checker::Checker;
-use crate::clients::{LoadShare, Recorder, record_run, run_load};
+use crate::clients::{LoadShare, Recorder, add_missing_digests, record_run, run_load};
 use crate::host::child::find_product_binary;
 use crate::host::telemetry::{TelemetrySource, serve_telemetry};
 use crate::host::{Host, Topology, WorkDirectory, assign_cores};
@@ -159,9 +159,11 @@ impl<'a> Run<'a> {
         let recorder = self.create_recorder(timeline, &http)?;
         let share = self.find_load_share().expect("host 0 always sends");
         let evidence_directory = self.work_directory.get_cluster_directory().join("evidence");
-        let result = record_run(recorder, &hosts, evidence_directory, share).await;
+        let result = record_run(recorder.clone(), &hosts, evidence_directory, share).await;
         join_all(hosts.iter().map(TelemetrySource::close)).await;
-        result
+        let mut record = result?;
+        tokio::task::block_in_place(|| add_missing_digests(&recorder, share, &mut record));
+        Ok(record)
     }
 
     fn create_node_clients(&self, http: &reqwest::Client) -> Result<BTreeMap<NodeId, NodeClient>> {
