@@ -99,7 +99,7 @@ impl<'a> Batch<'a> {
             let refused_count = results.iter().filter(|result| is_rate_limited(result)).count();
             self.overload.record_reply(attempt.indexes.len(), refused_count);
         }
-        let resendable_at = Instant::now() + self.client.policy.resend_after;
+        let resendable_at = Instant::now() + self.client.compute_resend_delay();
         let mut indexes = Vec::new();
         for (&index, result) in attempt.indexes.iter().zip(results) {
             match (result, self.pending.get_mut(&(self.updates[index].id(), index))) {

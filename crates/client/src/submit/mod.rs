@@ -1,6 +1,7 @@
 //! Submission that trusts no single authority.
 
 mod batch;
+mod observations;
 mod overload;
 mod retry_budget;
 mod schedule;
@@ -13,18 +14,18 @@ use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use quorumsync_types::{EraTable, Genesis, Update};
 use reqwest::Url;
-use tokio::time::{Instant, sleep_until, timeout, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use self::{
     batch::{Attempt, Batch},
+    observations::Observations,
     retry_budget::RetryBudget,
     schedule::Schedule,
-    suspects::Suspects,
     window::{BatchWindow, split_batches},
 };
 use crate::{
     ClientError, NodeClient, Receipt, SubmitError,
-    api::{ApiError, ErrorCode},
+    api::{ApiError, ErrorCode, SubmitReply, SubmitResult},
 };
 
 /// How far ahead a client sets an update's expiry by default.
@@ -39,6 +40,7 @@ pub type IndexedResult = (usize, Result<Receipt, SubmitError>);
 #[derive(Clone, Copy, Debug)]
 pub struct RetryPolicy {
     /// How long to wait for a receipt before the same bytes also go to another authority.
+    /// It grows up to fourfold while the whole committee is slower than this.
     pub resend_after: Duration,
     /// How long to try in total.
     pub timeout: Duration,
@@ -57,7 +59,7 @@ pub struct Client {
     max_ttl_ms: u64,
     authorities: Arc<[NodeClient]>,
     policy: RetryPolicy,
-    suspects: Arc<Mutex<Suspects>>,
+    observations: Arc<Mutex<Observations>>,
     retry_budget: Arc<Mutex<RetryBudget>>,
 }
 
@@ -92,7 +94,7 @@ impl Client {
         Ok(Self {
             eras: Arc::new(genesis.to_era_table()),
             max_ttl_ms: genesis.parameters.max_ttl_ms,
-            suspects: Arc::default(),
+            observations: Arc::default(),
             retry_budget: Arc::default(),
             authorities,
             policy: RetryPolicy::default(),
@@ -126,7 +128,7 @@ impl Client {
     }
 
     /// Like [`Self::submit`], but starts with the authority whose URL has index `first_index`,
-    /// unless that one has recently timed out.
+    /// unless that one has recently timed out or refused updates.
     pub async fn submit_starting_at(
         &self,
         first_index: usize,
@@ -197,23 +199,25 @@ impl Client {
                 authority.update_eras_for(&reply, &self.eras).await;
                 Ok(reply)
             };
-            (Instant::now(), self.await_reply(attempt.authority, reply).await, attempt)
+            let (sent_at, timeout) = (Instant::now(), self.compute_resend_delay());
+            (sent_at, timeout, self.await_reply(attempt.authority, timeout, reply).await, attempt)
         };
         let mut attempts = FuturesUnordered::new();
         while let Some(resendable_at) =
             batch.pending.values().map(|update| update.resendable_at).min()
         {
             tokio::select! {
-                Some((sent_at, reply, attempt)) = attempts.next() => {
+                Some((sent_at, timeout, reply, attempt)) = attempts.next() => {
                     let Attempt { authority, is_follow_up, .. } = attempt;
                     let has_reply = match &reply {
                         Ok(_) => true,
-                        Err(ClientError::Api(ApiError { code, .. })) => {
-                            !matches!(code, ErrorCode::Unavailable | ErrorCode::RateLimited)
-                        }
+                        Err(ClientError::Api(error)) => !is_refusal(error.code),
                         Err(_) => false,
                     };
                     let latency = Instant::elapsed(&sent_at);
+                    if !has_reply || reply.as_ref().is_ok_and(has_refusal) {
+                        self.observations.lock().record_refusal(authority);
+                    }
                     let follow_up = batch.handle_reply(&attempt, reply);
                     report_results(batch.take_results());
                     let is_any_pending = batch.is_any_pending(&attempt);
@@ -224,17 +228,15 @@ impl Client {
                     if !is_follow_up {
                         schedule.handle_reply(authority, follow_up.is_some() || !is_any_pending);
                         // A failure just before the resend costs as much as no reply.
-                        let timeout = self.policy.resend_after;
                         let is_late = (timeout / 2..timeout).contains(&latency);
                         if is_late && is_any_pending && follow_up.is_none() {
-                            self.suspects.lock().record_timeout(authority);
+                            self.observations.lock().record_timeout(authority, sent_at);
                         }
                     } else if is_any_pending {
-                        self.suspects.lock().record_timeout(authority);
+                        self.observations.lock().record_timeout(authority, sent_at);
                     }
                     if !is_any_pending {
-                        let timeout = self.policy.resend_after;
-                        self.suspects.lock().record_success(authority, sent_at, timeout);
+                        self.observations.lock().record_success(authority, sent_at, timeout);
                     }
                     if batch.pending.is_empty() {
                         self.retry_budget.lock().record_success();
@@ -246,7 +248,7 @@ impl Client {
                         schedule.defer_attempt();
                         continue;
                     }
-                    let authority = schedule.choose_authority(&mut self.suspects.lock());
+                    let authority = schedule.choose_authority(&mut self.observations.lock());
                     attempts.push(send_attempt(batch.create_attempt(authority)));
                 }
                 () = sleep_until(deadline) => break,
@@ -255,13 +257,33 @@ impl Client {
         report_results(batch.finish());
     }
 
-    /// Returns `reply`. A timeout counts against `authority` at once.
-    async fn await_reply<T>(&self, authority: usize, reply: impl Future<Output = T>) -> T {
-        let mut reply = std::pin::pin!(reply);
-        if let Ok(reply) = timeout(self.policy.resend_after, &mut reply).await {
+    fn compute_resend_delay(&self) -> Duration {
+        let max_faulty = self.eras.get_committee().max_faulty();
+        self.observations.lock().compute_resend_delay(self.policy.resend_after, max_faulty)
+    }
+
+    /// Returns `reply`. The end of `timeout` counts against `authority` at once.
+    async fn await_reply<T>(
+        &self,
+        authority: usize,
+        timeout: Duration,
+        reply: impl Future<Output = T>,
+    ) -> T {
+        let (mut reply, sent_at) = (std::pin::pin!(reply), Instant::now());
+        if let Ok(reply) = timeout_at(sent_at + timeout, &mut reply).await {
             return reply;
         }
-        self.suspects.lock().record_timeout(authority);
+        self.observations.lock().record_timeout(authority, sent_at);
         reply.await
     }
+}
+
+/// Whether `code` says that the authority has no capacity, and nothing about the update.
+fn is_refusal(code: ErrorCode) -> bool {
+    matches!(code, ErrorCode::Unavailable | ErrorCode::RateLimited)
+}
+
+fn has_refusal(reply: &SubmitReply) -> bool {
+    (reply.results.iter())
+        .any(|result| matches!(result, SubmitResult::Rejected { error } if is_refusal(error.code)))
 }

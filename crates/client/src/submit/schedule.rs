@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::seq::SliceRandom;
 use tokio::time::Instant;
 
-use super::suspects::Suspects;
+use super::observations::Observations;
 
 /// After this many consecutive refusals the committee is likely to be overloaded or stalled.
 const BACKOFF_THRESHOLD: u32 = 4;
@@ -56,14 +56,12 @@ impl Schedule {
 
     /// Chooses among the authorities that this round has not tried, by what the client knows now:
     /// when an attack begins, the order at the start of a submission is obsolete by its resend.
-    pub fn choose_authority(&mut self, suspects: &mut Suspects) -> usize {
-        let worst = suspects.list_worst(self.max_faulty);
+    pub fn choose_authority(&mut self, observations: &mut Observations) -> usize {
         let tried_count = self.attempt_count % self.order.len();
-        self.order[tried_count..].sort_by_cached_key(|&authority| {
-            (worst.contains(&authority), !suspects.has_saved_since(authority, self.started_at))
-        });
+        observations.choose_first(&mut self.order[tried_count..], self.max_faulty, self.started_at);
         // Grows slowly: several faulty authorities in a row are likelier than a stalled ledger.
-        let delay = self.resend_after.mul_f64(1.25_f64.powi(self.unsuccessful_count.min(10)));
+        let delay = (observations.compute_resend_delay(self.resend_after, self.max_faulty))
+            .mul_f64(1.25_f64.powi(self.unsuccessful_count.min(10)));
         self.next_attempt_at = Instant::now() + delay.max(self.min_resend_delay);
         self.attempt_count += 1;
         self.unsuccessful_count += 1;
@@ -112,7 +110,7 @@ mod tests {
         let resend_after = Duration::from_secs(100);
         let mut schedule = Schedule::new(4, 0, 1, resend_after, Duration::ZERO);
         for _ in 0..5 {
-            let authority = schedule.choose_authority(&mut Suspects::default());
+            let authority = schedule.choose_authority(&mut Observations::default());
             assert!(schedule.next_attempt_at <= Instant::now() + resend_after);
             schedule.handle_reply(authority, true);
         }
@@ -124,7 +122,7 @@ mod tests {
         let mut schedule = Schedule::new(4, 0, 1, Duration::from_secs(100), min_resend_delay);
         for _ in 0..3 {
             let sent_at = Instant::now();
-            schedule.choose_authority(&mut Suspects::default());
+            schedule.choose_authority(&mut Observations::default());
             assert!(schedule.next_attempt_at >= sent_at + min_resend_delay);
         }
         schedule.handle_reply(schedule.get_latest_authority(), false);
