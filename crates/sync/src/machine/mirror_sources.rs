@@ -1,6 +1,7 @@
-//! Lets an authority download from mirrors what no other authority supplies.
+//! Lets an authority download from mirrors, which spares the uplinks that carry the streams, and
+//! supplies what no other authority does.
 //!
-//! Any mirror may be faulty, so they are peers only from a stall until its end. The authority dials
+//! Any mirror may be faulty, so they are peers only during a catch-up or a stall. The authority dials
 //! none: a mirror that it follows opens the lanes.
 
 use std::time::Duration;
@@ -61,7 +62,9 @@ impl SyncMachine {
             self.store_queue.find_bottleneck().is_none() && self.fork.get_forked_at().is_none();
         let repair = (awaits_peers && has_damage).then_some(sources.oldest_damage);
         let catch_up = (awaits_peers && stored < target).then_some((stored, target));
-        if sources.repair.record_work(repair, now) | sources.catch_up.record_work(catch_up, now) {
+        let is_stalled =
+            sources.repair.record_work(repair, now) | sources.catch_up.record_work(catch_up, now);
+        if is_stalled || self.state.progress.is_lagging() {
             sources.goal.get_or_insert((target, now)).0 = target;
         }
         let Some((number, sample_time)) = sources.goal else { return };
@@ -84,7 +87,8 @@ impl SyncMachine {
         rates.retain(|&(byte_count, _)| byte_count > 0);
         rates.sort_unstable();
         let fastest = rates.into_iter().rev().take(TUNING.mirror_peer_count / 4).map(|(_, id)| id);
-        let sample = self.directory.sample_mirrors(now, self.state.node_id(), None);
+        let zone = Some(&*self.state.config.contact.zone);
+        let sample = self.directory.sample_mirrors(now, self.state.node_id(), zone);
         fastest.chain(sample.into_iter().map(|(id, _)| id.into())).collect()
     }
 
