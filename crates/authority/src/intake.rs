@@ -6,7 +6,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use quorumsync_types::{FairQueue, FairQueueLimits, MAX_UPDATE_BYTES, Update};
+use quorumsync_types::{FairQueue, FairQueueLimits, MAX_UPDATE_BYTES, Update, UpdateDigest};
 
 use crate::{ClientId, Limits, Rejection};
 
@@ -33,6 +33,7 @@ pub type SubmissionResults = Vec<Result<(), Rejection>>;
 
 struct QueuedUpdate {
     slot: ResultSlot,
+    digest: UpdateDigest,
     update: Update,
     deadline: Duration,
 }
@@ -74,20 +75,21 @@ impl Intake {
         self.queue.is_empty()
     }
 
-    /// An update that `is_pending` is accepted at once. Its client asks for the receipt, and after
-    /// a refusal would have another authority commit the update again.
+    /// An update that `is_pending` is accepted at once, since its digest shows that it has passed a
+    /// check. After a refusal its client would have another authority commit it again.
     pub fn add_submission(
         &mut self,
         now: Duration,
         submission: SubmissionId,
         client: ClientId,
         bodies: Vec<Bytes>,
-        mut is_pending: impl FnMut(&[u8]) -> bool,
+        mut is_pending: impl FnMut(&UpdateDigest) -> bool,
     ) {
         let (mut results, mut unresolved_count) = (vec![Ok(()); bodies.len()], 0);
-        for (index, body) in bodies.into_iter().enumerate().filter(|(_, body)| !is_pending(body)) {
+        let updates = UpdateDigest::compute_all(&bodies).into_iter().zip(bodies).enumerate();
+        for (index, (digest, body)) in updates.filter(|(_, (digest, _))| !is_pending(digest)) {
             results[index] =
-                self.enqueue_update(now, ResultSlot { client, submission, index }, body);
+                self.enqueue_update(now, ResultSlot { client, submission, index }, digest, body);
             unresolved_count += usize::from(results[index].is_ok());
         }
         if unresolved_count == 0 {
@@ -101,6 +103,7 @@ impl Intake {
         &mut self,
         now: Duration,
         slot: ResultSlot,
+        digest: UpdateDigest,
         body: Bytes,
     ) -> Result<(), Rejection> {
         let (client, byte_count) = (slot.client, body.len());
@@ -115,7 +118,7 @@ impl Intake {
         {
             return Err(Rejection::RateLimited);
         }
-        let queued = QueuedUpdate { slot, update, deadline: now + QUEUE_TIMEOUT };
+        let queued = QueuedUpdate { slot, digest, update, deadline: now + QUEUE_TIMEOUT };
         self.queue
             .push(client, self.base_cost, Some(queued))
             .map_err(|_| Rejection::RateLimited)?;
@@ -131,12 +134,14 @@ impl Intake {
     pub fn drain_updates(
         &mut self,
         is_eligible: impl Fn(&ClientId) -> bool,
-    ) -> impl Iterator<Item = (ResultSlot, Update)> {
+    ) -> impl Iterator<Item = (ResultSlot, UpdateDigest, Update)> {
         let items = self.queue.drain_if(move |client, _| is_eligible(client));
-        items.filter_map(|(_, queued)| queued).map(|QueuedUpdate { slot, update, .. }| {
-            self.queued_byte_count -= update.bytes().len();
-            (slot, update)
-        })
+        items.filter_map(|(_, queued)| queued).map(
+            |QueuedUpdate { slot, digest, update, .. }| {
+                self.queued_byte_count -= update.bytes().len();
+                (slot, digest, update)
+            },
+        )
     }
 
     /// Rate limits the updates that have been queued for longer than [`QUEUE_TIMEOUT`].
@@ -162,7 +167,7 @@ impl Intake {
     }
 
     pub fn reject_all(&mut self, rejection: &Rejection) {
-        for (slot, _) in Vec::from_iter(self.drain_updates(|_| true)) {
+        for (slot, ..) in Vec::from_iter(self.drain_updates(|_| true)) {
             self.resolve_slot(slot, Err(rejection.clone()));
         }
     }

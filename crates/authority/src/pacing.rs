@@ -83,19 +83,20 @@ impl Pacing {
         self.slowdown >= OVERLOAD_SLOWDOWN
     }
 
-    /// The least time between this authority's commitments, unless one is full.
+    /// The least time between this authority's commitments, unless one is large.
     pub fn get_batch_interval(&self) -> Duration {
         self.batch_interval * self.slowdown
     }
 
     /// The least time between checks of peers' commitments, and so between their fsyncs.
-    pub fn get_check_interval(&self) -> Duration {
-        self.check_interval * self.slowdown
+    /// Checks that `are_full` gain little from more batching.
+    pub fn get_check_interval(&self, are_full: bool) -> Duration {
+        self.check_interval * self.slowdown / if are_full { 4 } else { 1 }
     }
 
     /// The time between broadcast `Have`s. An empty one carries only a clock reading and progress.
     pub fn get_have_interval(&self, is_empty: bool) -> Duration {
-        let interval = 2 * self.get_check_interval();
+        let interval = 2 * self.get_check_interval(false);
         if is_empty { interval.max(CUT_INTERVAL) } else { interval }
     }
 }

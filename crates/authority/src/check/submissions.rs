@@ -16,7 +16,7 @@ pub struct SubmissionCheck {
     /// Whether the check began before a restart had rebuilt the signed checkpoints. It may then
     /// lack an account for which a client has a receipt.
     pub(crate) is_stale: bool,
-    pub(crate) updates: Vec<(ResultSlot, Update)>,
+    pub(crate) updates: Vec<(ResultSlot, UpdateDigest, Update)>,
 }
 
 /// The result of a [`SubmissionCheck`].
@@ -30,10 +30,9 @@ pub struct CheckedSubmissions {
 impl SubmissionCheck {
     pub fn run(self, eras: &EraTable, admission: &AdmissionView) -> Completion {
         let Self { reservation, is_stale, updates } = self;
-        let views = Vec::from_iter(updates.iter().map(|(_, update)| update.view()));
+        let views = Vec::from_iter(updates.iter().map(|(.., update)| update.view()));
         admission.prefetch_keys(&Vec::from_iter(views.iter().map(|view| view.id)));
         let checks = UpdateView::create_signature_checks(&views, eras.ledger_id());
-        let digests = UpdateDigest::compute_all(updates.iter().map(|(_, update)| update));
         let batch_size = if reservation.is_isolated { ISOLATED_BATCH_SIZE } else { usize::MAX };
         let invalid_indexes = Vec::from_iter(checks.chunks(batch_size).enumerate().flat_map(
             |(batch_index, batch)| {
@@ -42,13 +41,13 @@ impl SubmissionCheck {
                     .map(move |index| batch_index * batch_size + index)
             },
         ));
-        let verdicts = updates.into_iter().enumerate().map(|(index, (slot, update))| {
+        let verdicts = updates.into_iter().enumerate().map(|(index, (slot, digest, update))| {
             let is_new = match check_admission(&update, admission) {
                 _ if invalid_indexes.contains(&index) => Err(Rejection::InvalidSignature),
                 Err(Rejection::UnknownPayer { .. }) if is_stale => Err(Rejection::Unavailable),
                 is_new => is_new,
             };
-            let to_checked = || CheckedUpdate { digest: digests[index], update };
+            let to_checked = || CheckedUpdate { digest, update };
             (slot, is_new.map(|is_new| is_new.then(to_checked)))
         });
         Completion::SubmissionsChecked(CheckedSubmissions {

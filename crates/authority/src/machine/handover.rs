@@ -38,7 +38,7 @@ impl Authority {
         let Self { context, replica, recovery, availability, .. } = self;
         context.now = now;
         // The open commitment was filled under the old limits.
-        if self.sender.get_deadline().is_some() {
+        if self.sender.get_deadline(false).is_some() {
             self.sender.publish_commitment(context, replica, availability);
         }
         context.enter_era(era);

@@ -191,7 +191,7 @@ pub(super) fn receive_have(
         return false;
     }
     let report = (context.now.monotonic, have.progress);
-    replica.peers.entry(peer).and_modify(|peer| peer.last_report = Some(report));
+    let previous = replica.peers.get_mut(&peer).and_then(|peer| peer.last_report.replace(report));
     replica.clock_readings.record_reading(context.now, have.clock);
     for digest in have.digests {
         if let Some(held) =
@@ -200,6 +200,9 @@ pub(super) fn receive_have(
             sender.record_delivery(peer, held.arrival_time);
         }
         record_holder(context, replica, sender, digest, peer);
+    }
+    if previous.is_some_and(|(_, progress)| progress.is_syncing) && !have.progress.is_syncing {
+        sender.send_unacknowledged(context, replica, peer);
     }
     have.progress.finalized_round.get_era() == context.era
         && replica.peers.get_mut(&peer).is_some_and(|peer| mem::take(&mut peer.is_entry_pending))

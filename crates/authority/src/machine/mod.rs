@@ -171,9 +171,9 @@ impl Authority {
     ) {
         self.context.now = now;
         let is_available = self.is_intake_available();
-        self.submissions.add_submission(&mut self.context, id, client, bodies, |body| {
-            is_available && self.sender.contains_update(body)
-        });
+        let Self { context, replica, sender, .. } = self;
+        let submission = (id, client, bodies);
+        self.submissions.add_submission(context, replica, sender, submission, is_available);
         self.start_jobs();
     }
 
@@ -214,7 +214,7 @@ impl Authority {
         let deadlines = [
             self.ingress.get_deadline(),
             self.submissions.get_deadline(),
-            self.sender.get_deadline(),
+            self.sender.get_deadline(self.submissions.is_check_running()),
             self.reception.get_deadline(),
             Some(self.availability.get_deadline(&self.replica)),
             self.proposals.get_deadline(),
@@ -232,7 +232,8 @@ impl Authority {
             self.dispatch_message(envelope);
         }
         let Self { context, replica, availability, .. } = self;
-        if self.sender.get_deadline().is_some_and(|deadline| deadline <= now.monotonic) {
+        let publish_time = self.sender.get_deadline(self.submissions.is_check_running());
+        if publish_time.is_some_and(|time| time <= now.monotonic) {
             self.sender.publish_commitment(context, replica, availability);
         }
         if availability.get_deadline(replica) <= now.monotonic {

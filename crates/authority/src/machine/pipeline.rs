@@ -71,6 +71,7 @@ impl Authority {
 
     /// Takes every step from finalization to storage whose inputs are present.
     pub(super) fn advance_chain(&mut self) {
+        self.replica.heights.update_sync_state();
         if self.replica.heights.is_builder_loaded {
             self.advance_ordering();
         }

@@ -25,6 +25,9 @@ use crate::{
     timings::Milestone,
 };
 
+/// Covers a leader's fsync and the path of its proposal to another zone.
+const MAX_PROPOSAL_TRANSIT: Duration = Duration::from_millis(60);
+
 #[derive(Default)]
 pub(super) struct Proposals {
     /// The open request of consensus.
@@ -51,7 +54,7 @@ struct Proposal {
 }
 
 enum Stage {
-    /// This authority leads, and the previous proposal is less than [`CUT_INTERVAL`] old.
+    /// This authority leads, and the previous proposal was due less than [`CUT_INTERVAL`] ago.
     Pacing,
     /// This authority leads, and has no cut yet.
     Creating,
@@ -87,7 +90,7 @@ impl Proposals {
         digest: Option<CutDigest>,
     ) {
         if digest.is_some() {
-            self.next_proposal_time = context.now.monotonic + CUT_INTERVAL;
+            self.schedule_next_proposal(context.now.monotonic);
         }
         let stage = match digest {
             Some(digest) => Stage::Validating(digest),
@@ -101,6 +104,12 @@ impl Proposals {
             stage,
             has_requested_parent: false,
         });
+    }
+
+    /// A proposal arrives some time after it was due, which must not add to every interval.
+    fn schedule_next_proposal(&mut self, now: Duration) {
+        let earliest_time = now.saturating_sub(MAX_PROPOSAL_TRANSIT);
+        self.next_proposal_time = self.next_proposal_time.clamp(earliest_time, now) + CUT_INTERVAL;
     }
 
     pub fn cancel_proposal(&mut self) {
@@ -247,7 +256,7 @@ impl Proposals {
         let cut = HashedCut::new(Arc::new(cut));
         context.broadcast_message(AuthorityMessage::Cut(cut.cut.clone()));
         record_valid_proposal(context, replica, sources, &cut);
-        self.next_proposal_time = context.now.monotonic + CUT_INTERVAL;
+        self.schedule_next_proposal(context.now.monotonic);
         Ok(Step::Continue(Stage::Collecting(cut)))
     }
 }

@@ -47,7 +47,10 @@ pub(super) struct Reception {
     /// By owner, the last commitments that were dropped unchecked, newest first.
     dropped: BTreeMap<AuthorityIndex, VecDeque<Signed<Commitment>>>,
     running_check_count: usize,
-    next_check_time: Duration,
+    /// The signatures in `unchecked`.
+    signature_count: u64,
+    /// When the next checks are due if they are not full, and if they are.
+    next_check_times: [Duration; 2],
 }
 
 impl Reception {
@@ -62,7 +65,8 @@ impl Reception {
             suspects: AuthoritySet::default(),
             dropped: BTreeMap::new(),
             running_check_count: 0,
-            next_check_time: Duration::ZERO,
+            signature_count: 0,
+            next_check_times: [Duration::ZERO; 2],
         }
     }
 
@@ -77,8 +81,9 @@ impl Reception {
     }
 
     pub fn get_deadline(&self) -> Option<Duration> {
-        (!self.unchecked.is_empty() && self.running_check_count < MAX_RUNNING_CHECKS)
-            .then_some(self.next_check_time)
+        (!self.unchecked.is_empty() && self.running_check_count < MAX_RUNNING_CHECKS).then_some(
+            self.next_check_times[usize::from(self.signature_count >= SIGNATURES_PER_CHECK)],
+        )
     }
 
     /// Queues a commitment for its check, or drops it.
@@ -132,6 +137,7 @@ impl Reception {
             && (self.unchecked)
                 .push((sender, is_pulled), count_signatures(&entry), (received, lease))
                 .is_ok();
+        self.signature_count += count_signatures(&entry) * u64::from(is_queued);
         if is_queued && !is_suspect {
             self.awaiting_check.insert(target);
         }
@@ -183,16 +189,14 @@ impl Reception {
                 context.counters.commitments_attested += u64::from(is_attested);
                 commitments.push(ReceivedCommitment { is_attested, ..received });
             }
+            self.signature_count -= signature_count;
             self.running_check_count += 1;
             context
                 .push_action(Action::Execute(Job::CheckCommitments(CommitmentCheck(commitments))));
         }
-        let spacing = if self.unchecked.is_empty() {
-            replica.pacing.get_check_interval()
-        } else {
-            Duration::ZERO
-        };
-        self.next_check_time = now + spacing;
+        self.next_check_times = [false, true].map(|are_full| {
+            now + replica.pacing.get_check_interval(are_full) * u32::from(self.unchecked.is_empty())
+        });
     }
 
     pub fn handle_checked(

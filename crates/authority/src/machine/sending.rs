@@ -2,7 +2,9 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use quorumsync_types::{AuthorityIndex, AuthorityMessage, CommitmentBatch, CommitmentDigest};
+use quorumsync_types::{
+    AuthorityIndex, AuthorityMessage, CommitmentBatch, CommitmentDigest, UpdateDigest,
+};
 use rand::RngExt;
 
 use super::{context::Context, haves::Availability, replica::Replica};
@@ -20,6 +22,9 @@ use crate::{
 /// First sends and resends together stay below what the receiver allows, so that resending never
 /// delays new commitments.
 const SEND_RATE_PERCENT: u64 = 115;
+/// How long a commitment that is due waits for running checks. They may hold the rest of a request,
+/// which would otherwise wait for a whole batch interval.
+const CHECK_TIMEOUT: Duration = Duration::from_millis(10);
 /// The time for a commitment to reach a quorum, apart from the peers' pacing, that stops intake.
 const MAX_REPLICATION_DELAY: Duration = Duration::from_millis(500);
 /// With more finalized cuts than this between consensus and the store, intake stops.
@@ -120,13 +125,13 @@ impl StreamSender {
         self.stream.get_budget()
     }
 
-    pub fn contains_update(&self, body: &[u8]) -> bool {
-        self.stream.contains_update(body)
+    pub fn contains_update(&self, digest: &UpdateDigest) -> bool {
+        self.stream.contains_update(digest)
     }
 
     /// The time at which [`Self::publish_commitment`] is due.
-    pub fn get_deadline(&self) -> Option<Duration> {
-        self.stream.get_deadline()
+    pub fn get_deadline(&self, is_check_running: bool) -> Option<Duration> {
+        Some(self.stream.get_deadline()? + CHECK_TIMEOUT * u32::from(is_check_running))
     }
 
     /// Returns how many more updates the committee can take from this stream now, whatever its rate.
@@ -168,7 +173,7 @@ impl StreamSender {
     ) {
         let now = context.now.monotonic;
         let (commitment, updates) =
-            self.stream.close_commitment(now + replica.pacing.get_batch_interval());
+            self.stream.close_commitment(now, replica.pacing.get_batch_interval());
         let bodies = updates.iter().map(|checked| checked.update.bytes().clone()).collect();
         let batch = Arc::new(CommitmentBatch { commitment: context.sign(commitment), bodies });
         let entry = batch.commitment.to_cut_entry();
@@ -178,7 +183,9 @@ impl StreamSender {
             delivery.budget.charge(now, Cost::from_entry(&entry));
         }
         let message = AuthorityMessage::Commitment(batch.clone());
-        let recipients = self.deliveries.iter().filter(|(_, delivery)| !delivery.is_late(now));
+        let recipients = self.deliveries.iter().filter(|(index, delivery)| {
+            !delivery.is_late(now) && !is_syncing(now, replica, **index)
+        });
         if recipients.clone().count() == self.deliveries.len() {
             context.broadcast_message(message);
         } else {
@@ -237,7 +244,11 @@ impl StreamSender {
             let is_lagging = is_responsive
                 && certified_through.0.saturating_sub(peer.signed_through.0) > MAX_SIGNING_LAG;
             delivery.lag_start_time = delivery.lag_start_time.or(Some(now)).filter(|_| is_lagging);
-            if !is_responsive || now < delivery.next_resend_time || !delivery.budget.is_ready(now) {
+            if !is_responsive
+                || is_syncing(now, replica, index)
+                || now < delivery.next_resend_time
+                || !delivery.budget.is_ready(now)
+            {
                 continue;
             }
             let unacknowledged = Vec::from_iter(
@@ -288,6 +299,17 @@ impl StreamSender {
             delivery.next_resend_time = delivery.next_resend_time.max(now + ACKNOWLEDGEMENT_DELAY);
         }
     }
+}
+
+/// Whether checkpoints are certified without the peer `index`, and it will fetch them as a mirror does. New
+/// commitments would only take half of its link, or queue for it until it returns.
+fn is_syncing(now: Duration, replica: &Replica, index: AuthorityIndex) -> bool {
+    let peer = &replica.peers[&index];
+    replica.heights.get_certified_through().0 > peer.signed_through.0 + MAX_SIGNING_LAG
+        && peer.last_report.is_some_and(|(arrival_time, progress)| {
+            let is_silent = arrival_time + MAX_STREAM_DELAY < now;
+            progress.is_syncing || (is_silent && !replica.connected.contains(&index))
+        })
 }
 
 /// The stream's rate may exceed what the network, the processors or the disks can take.

@@ -61,17 +61,17 @@ impl Submissions {
         self.intake.set_limits(limits);
     }
 
-    /// An update that `is_pending` is accepted at once.
+    /// While intake `is_available`, an update that is pending in any stream is accepted at once.
     pub fn add_submission(
         &mut self,
         context: &mut Context,
-        id: SubmissionId,
-        client: ClientId,
-        bodies: Vec<Bytes>,
-        is_pending: impl Fn(&[u8]) -> bool,
+        replica: &Replica,
+        sender: &StreamSender,
+        (id, client, bodies): (SubmissionId, ClientId, Vec<Bytes>),
+        is_available: bool,
     ) {
-        self.intake.add_submission(context.now.monotonic, id, client, bodies, |body| {
-            let is_pending = is_pending(body);
+        self.intake.add_submission(context.now.monotonic, id, client, bodies, |digest| {
+            let is_pending = is_available && is_pending(context, replica, sender, digest);
             context.counters.updates_duplicate += u64::from(is_pending);
             is_pending
         });
@@ -90,6 +90,10 @@ impl Submissions {
 
     pub fn get_deadline(&self) -> Option<Duration> {
         (!self.intake.is_empty()).then_some(self.next_check_time)
+    }
+
+    pub fn is_check_running(&self) -> bool {
+        self.slots.get_reserved_cost().digest_count > 0
     }
 
     pub fn remove_expired(&mut self, now: Duration) {
@@ -152,13 +156,13 @@ impl Submissions {
             self.intake.drain_updates(|client| slots.has_free_slot(slots.is_isolated(now, client)));
         while !capacity.is_exhausted(now)
             && checks.iter().all(|check| check.updates.len() < MAX_UPDATES_PER_CHECK)
-            && let Some((slot, update)) = queued.next()
+            && let Some((slot, digest, update)) = queued.next()
         {
             let cost = Cost::from_update(update.bytes());
             capacity.charge(now, cost);
             let check = &mut checks[usize::from(slots.is_isolated(now, &slot.client))];
             check.reservation.cost = check.reservation.cost + cost;
-            check.updates.push((slot, update));
+            check.updates.push((slot, digest, update));
         }
         checks
     }
@@ -207,14 +211,21 @@ fn select_new_update(
     if !context.is_voter() {
         return Err(Rejection::Unavailable);
     }
-    let new_update = checked.filter(|checked| {
-        !sender.contains_update(checked.update.bytes())
-            && !is_pending_elsewhere(context, replica, &checked.digest)
-    });
+    let new_update =
+        checked.filter(|checked| !is_pending(context, replica, sender, &checked.digest));
     if let Some(checked) = &new_update {
         check_expiry(context, replica, checked.update.id().expires_at_ms)?;
     }
     Ok(new_update)
+}
+
+fn is_pending(
+    context: &Context,
+    replica: &Replica,
+    sender: &StreamSender,
+    digest: &UpdateDigest,
+) -> bool {
+    sender.contains_update(digest) || is_pending_elsewhere(context, replica, digest)
 }
 
 /// Whether another commitment to the update `digest` is ordered, or is about to be. A Byzantine

@@ -42,7 +42,11 @@ fn close_era(node: &mut Node, next: EraDescriptor) {
 
 fn report_entries(node: &mut Node, senders: &[u16]) {
     let finalized_round = Round { epoch: node.peers.head.get_child_epoch(), view: 0 };
-    let progress = AuthorityProgress { finalized_round, certified_through: node.peers.head.number };
+    let progress = AuthorityProgress {
+        finalized_round,
+        certified_through: node.peers.head.number,
+        is_syncing: false,
+    };
     for &sender in senders {
         let reading = ClockReading { unix_ms: node.now.unix_ms, number: node.peers.head.number };
         let have = Have { digests: Vec::new(), clock: node.peers.sign(sender, reading), progress };

@@ -198,17 +198,21 @@ impl Node {
     }
 
     pub fn receive_have(&mut self, sender: u16, batches: &[Arc<CommitmentBatch>]) {
+        self.receive_from(sender, AuthorityMessage::Have(self.create_have(sender, batches)));
+    }
+
+    pub fn create_have(&self, sender: u16, batches: &[Arc<CommitmentBatch>]) -> Have {
         let reading = ClockReading { unix_ms: self.now.unix_ms, number: self.peers.head.number };
         let head = &self.peers.head;
-        let have = Have {
+        Have {
             digests: batches.iter().map(|batch| batch.commitment.compute_digest()).collect(),
             clock: self.peers.sign(sender, reading),
             progress: AuthorityProgress {
+                is_syncing: false,
                 finalized_round: head.get_round(),
                 certified_through: head.number,
             },
-        };
-        self.receive_from(sender, AuthorityMessage::Have(have));
+        }
     }
 
     pub fn receive_vote(&mut self, sender: u16, vote: CheckpointVote) {

@@ -65,6 +65,33 @@ fn lagging_peer_gets_no_new_commitment_while_its_stream_is_late() {
 }
 
 #[test]
+fn peer_that_syncs_gets_the_unordered_commitments_only_when_it_has_finished() {
+    let report_sync_state = |node: &mut Node, is_syncing| {
+        let mut have = node.create_have(LAGGING.0, &[]);
+        have.progress.is_syncing = is_syncing;
+        node.receive_from(LAGGING.0, AuthorityMessage::Have(have));
+    };
+    let mut node = Node::new();
+    certify_checkpoints(&mut node, 2000, true);
+    report_sync_state(&mut node, true);
+    assert_eq!(publish_commitment(&mut node), [1, 2]);
+    node.actions.clear();
+    report_sync_state(&mut node, false);
+    assert_eq!(list_commitment_recipients(&node), [LAGGING.0]);
+}
+
+#[test]
+fn silent_peer_gets_no_new_commitment_once_its_connection_has_closed() {
+    let (mut node, peer, lane) = (Node::new(), LAGGING.into(), Lane::Control);
+    node.report_network_event(NetworkEvent::Connected { peer, lane });
+    certify_checkpoints(&mut node, 2000, true);
+    node.advance_ms(4000);
+    assert_eq!(publish_commitment(&mut node), [1, 2, 3]);
+    node.report_network_event(NetworkEvent::Disconnected { peer, lane });
+    assert_eq!(publish_commitment(&mut node), [1, 2]);
+}
+
+#[test]
 fn omitted_commitment_is_sent_once_the_stream_has_drained_if_it_is_still_unordered() {
     let mut node = Node::new();
     certify_checkpoints(&mut node, 7000, false);

@@ -148,3 +148,36 @@ fn each_update_is_answered_and_committed_once_in_any_order_of_completions() {
         assert_eq!(committed_bodies, Vec::from_iter(valid_bodies), "seed {seed}");
     }
 }
+
+#[test]
+fn update_that_is_available_in_another_stream_is_accepted_without_a_check() {
+    let mut node = create_node(1000);
+    let updates = node.peers.create_updates(1);
+    let batches = [node.peers.commit_updates(1, &updates)];
+    node.receive_commitment(&batches[0]);
+    (1..=2).for_each(|sender| node.receive_have(sender, &batches));
+    let id = node.submit_updates(1, &updates);
+    assert_eq!(node.wait_for_results(id), [Ok(())]);
+    assert_eq!(count_running_checks(&node), 0);
+}
+
+fn list_commitment_sizes(node: &Node) -> Vec<usize> {
+    collect_sent!(node, AuthorityMessage::Commitment(batch) => batch.bodies.len())
+}
+
+#[test]
+fn large_request_enters_one_commitment_at_once_and_a_small_one_waits() {
+    let mut node = create_node(5000);
+    for (update_count, expected) in [(300, &[300][..]), (300, &[300, 300]), (50, &[300, 300])] {
+        let updates = node.peers.create_updates(update_count);
+        node.submit_updates(1, &updates);
+        while count_running_checks(&node) > 0 {
+            node.complete_check(0);
+            node.advance_ms(3);
+        }
+        node.advance_ms(15);
+        assert_eq!(list_commitment_sizes(&node), expected);
+    }
+    node.advance_ms(15);
+    assert_eq!(list_commitment_sizes(&node), [300, 300, 50]);
+}

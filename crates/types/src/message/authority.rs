@@ -106,6 +106,8 @@ pub struct AuthorityProgress {
     /// At least view 0 of the first epoch of the era that the authority has entered.
     pub finalized_round: Round,
     pub certified_through: CheckpointNumber,
+    /// Whether the authority is so far behind that it fetches checkpoints instead of building them.
+    pub is_syncing: bool,
 }
 
 /// Data that an authority can request by digest.

@@ -14,12 +14,19 @@ pub(crate) struct Heights {
     pub stored_through: CheckpointNumber,
     pub certified_time_ms: u64,
     pub newest_certificate: Option<VerifiedCertificate>,
+    /// From twice [`MAX_BUILDER_LAG`] until the ledger is current. Peers then send no commitments.
+    pub is_syncing: bool,
 }
 
 impl Heights {
     pub fn is_ledger_current(&self) -> bool {
         self.is_builder_loaded
             && self.built_through.0 + MAX_BUILDER_LAG >= self.get_certified_through().0
+    }
+
+    pub fn update_sync_state(&mut self) {
+        let is_far = self.built_through.0 + 2 * MAX_BUILDER_LAG < self.get_certified_through().0;
+        self.is_syncing = is_far || (self.is_syncing && !self.is_ledger_current());
     }
 
     pub fn get_certified_through(&self) -> CheckpointNumber {

@@ -86,6 +86,7 @@ impl Replica {
         AuthorityProgress {
             finalized_round: self.log.get_finalized_round(),
             certified_through: self.heights.get_certified_through(),
+            is_syncing: self.heights.is_syncing,
         }
     }
 
