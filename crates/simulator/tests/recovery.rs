@@ -54,11 +54,14 @@ fn assert_rollbacks_are_safe(action: HostAction) -> Vec<Plan> {
         plans.filter(|plan| plan.hosts.iter().all(|host| host.role != Role::Byzantine))
     };
     let plans = Vec::from_iter(generate_plans(4).take(16).chain(generate_plans(7).take(4)));
-    let beyond_f_count: u64 = plans
-        .iter()
-        .map(|plan| assert_converges(plan).statistics.0["runs_beyond_f_rollbacks"])
-        .sum();
-    assert!(beyond_f_count > 0, "no run rolled back more than f authorities");
+    let is_beyond_f =
+        |plan: &Plan| assert_converges(plan).statistics.0["runs_beyond_f_rollbacks"] > 0;
+    // Few plans get that far, so further ones run until one has.
+    assert!(
+        plans.iter().filter(|plan| is_beyond_f(plan)).count() > 0
+            || generate_plans(4).skip(16).take(64).any(|plan| is_beyond_f(&plan)),
+        "no run rolled back more than f authorities"
+    );
 
     for seed in 0..4 {
         let mut plan = Plan::generate_fault_free(seed, 4, 1);
@@ -410,13 +413,17 @@ fn signed_checkpoint_survives_in_the_pending_log_of_one_signer() {
     ONE_REMAINING_LOG.assert_surviving_data_is_kept(0, &[]);
 }
 
-#[test]
-fn ledger_resumes_from_stores_alone() {
-    assert_ledger_resumes(|plan, time_ms| {
+static LOSS_OF_ALL_BUT_STORES: LossScenario = LossScenario::new(SEED_COUNT, |seed, offset_ms| {
+    run_with_offset(seed, offset_ms, |plan, time_ms| {
         let deletions = ["signing/", "pending/", "retained/", "consensus/"].map(DeleteFiles);
         add_actions(plan, time_ms, 0..4, &deletions);
         add_unfencing(plan, time_ms, 0..4);
-    });
+    })
+});
+
+#[test]
+fn ledger_resumes_from_stores_alone() {
+    LOSS_OF_ALL_BUT_STORES.assert_no_loss_outside_signature_window(1);
 }
 
 /// Wipes all authorities but the first, which lags. Nothing is stored in the last 2 s before
