@@ -83,7 +83,10 @@ pub enum AuthorityMessage {
 impl AuthorityMessage {
     pub fn lane(&self) -> Lane {
         match self {
-            Self::Commitment(_) | Self::StreamMarker { .. } => Lane::Live,
+            // A marker's round trip must show the delay of streams, and not that of votes.
+            Self::Commitment(_) | Self::StreamMarker { .. } | Self::StreamMarkerReply { .. } => {
+                Lane::Live
+            }
             // A vote waits for this reply, so it must not queue behind a throttled stream.
             Self::PulledCommitment { .. } => Lane::Bulk,
             _ => Lane::Control,
