@@ -29,7 +29,7 @@ Nothing checked `format_version` in a certificate, and a cut had no version.
 | The descriptor has one encoding under all rules | An opaque extension field | An old release must decode the closing cut in order to report `upgrade_required`. Rules that need more fields can add them one era later |
 | Joiners sign the same statement as the approvers | A separate proof of possession | One list, one command |
 
-Rotating an account's key needs a new operation and rules version 2, and no field of cut or header: the key chain in the state root takes another kind of link.
+We expected [key rotation](key-rotation.md) to need no field of cut or header. It needed one, for the length of its column.
 
 ## Joiners
 

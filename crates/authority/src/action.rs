@@ -86,6 +86,8 @@ pub enum Completion {
 #[derive(Debug)]
 pub struct BuildJob {
     pub(crate) cut: HashedCut,
+    /// That of the cut's era.
+    pub(crate) rules_version: u16,
     pub(crate) batches: Vec<Arc<CommitmentBatch>>,
 }
 
@@ -101,6 +103,6 @@ impl BuildJob {
         let updates = bodies.map(|body| {
             Update::parse(body.clone()).expect("verified commitments hold valid updates")
         });
-        builder.build(Cut::clone(&self.cut), updates)
+        builder.build(Cut::clone(&self.cut), self.rules_version, updates)
     }
 }

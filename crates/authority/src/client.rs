@@ -2,6 +2,7 @@
 
 use std::net::IpAddr;
 
+use quorumsync_ledger::RotationError;
 use quorumsync_types::{AccountId, InvalidData};
 
 /// The unit of fairness at intake.
@@ -23,6 +24,12 @@ pub enum Rejection {
     UnknownPayer { payer: AccountId },
     #[error("signer key is not the key of payer {payer}")]
     WrongKey { payer: AccountId },
+    #[error(
+        "payer {payer} has rotated its key, so no update by this signer key can be saved any more"
+    )]
+    RetiredKey { payer: AccountId },
+    #[error(transparent)]
+    InvalidRotation(RotationError),
     #[error("expires_at_ms {expires_at_ms} is not after the certified time {certified_time_ms}")]
     Expired { expires_at_ms: u64, certified_time_ms: u64 },
     #[error(

@@ -64,7 +64,7 @@ impl NodeClient {
 }
 
 impl MirrorClient {
-    /// Returns every balance, and the key of every opened account, at checkpoint `number`. A mirror
+    /// Returns every balance, the first key of every opened account, and every key rotation, at checkpoint `number`. A mirror
     /// that fails or lies costs only the parts in flight.
     pub async fn get_verified_state(
         &self,
@@ -87,6 +87,7 @@ impl MirrorClient {
                 let path = match part {
                     SnapshotPart::Balances(index) => format!("{path}/balances/{index}"),
                     SnapshotPart::OpenedKeys(index) => format!("{path}/keys/{index}"),
+                    SnapshotPart::Rotations(index) => format!("{path}/rotations/{index}"),
                 };
                 let bytes = mirror.fetch_bytes(&path, ReplyLimits::STATE_PART).await?;
                 Ok(assembler.lock().add_part(part, bytes)?)

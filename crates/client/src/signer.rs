@@ -7,7 +7,7 @@ use quorumsync_types::{
 };
 use rand::{RngExt, rand_core::UnwrapErr, rngs::SysRng};
 
-use crate::api::Timestamp;
+use crate::{api::Timestamp, validate_public_key};
 
 /// When an update stops being admissible.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,6 +40,9 @@ impl Signer {
         memo: &[u8],
         expiry: Expiry,
     ) -> Result<Update, InvalidData> {
+        if let Operation::RotateKey { key } = operation {
+            validate_public_key(key)?;
+        }
         let expires_at_ms = match expiry {
             Expiry::After(ttl) if ttl > self.max_ttl => {
                 let [ttl, max_ttl] = [ttl, self.max_ttl].map(humantime::format_duration);

@@ -237,10 +237,20 @@ async fn forged_receipts_are_never_returned() {
 
 #[tokio::test]
 async fn rejection_is_final_after_f_plus_one_authorities() {
-    let committee =
-        MockCommittee::start([Behavior::Reject(ErrorCode::WrongKey); 4], NO_TIMED_RESEND).await;
+    assert_eq!(count_attempts_until_rejected(ErrorCode::InvalidSignature).await, 2);
+}
+
+#[tokio::test]
+async fn rejection_of_a_key_needs_a_quorum_because_an_authority_may_lack_a_rotation() {
+    for code in [ErrorCode::WrongKey, ErrorCode::InvalidRotation] {
+        assert_eq!(count_attempts_until_rejected(code).await, 3, "{code:?}");
+    }
+}
+
+async fn count_attempts_until_rejected(code: ErrorCode) -> usize {
+    let committee = MockCommittee::start([Behavior::Reject(code); 4], NO_TIMED_RESEND).await;
     assert!(matches!(committee.submit(1).await[..], [Err(SubmitError::Rejected(_))]));
-    assert_eq!(committee.received.lock().unwrap().len(), 2);
+    committee.received.lock().unwrap().len()
 }
 
 #[tokio::test]

@@ -14,6 +14,12 @@ fn fixed_seeds_keep_every_promise_and_converge() {
     });
 }
 
+/// In this plan an authority with an unreliable disk also stays down, while others lose their votes.
+#[test]
+fn authority_that_stays_down_keeps_its_share_of_the_faults() {
+    assert_eq!(simulate_plan(&Plan::generate(11_182, 4..=7)).violation, None);
+}
+
 #[test]
 fn fixed_seeds_with_era_changes_keep_every_promise_and_converge() {
     (0..40).into_par_iter().for_each(|seed| {

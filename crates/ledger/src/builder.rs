@@ -5,12 +5,14 @@ use std::sync::Arc;
 use parking_lot::RwLock;
 use quorumsync_types::{
     CheckpointHeader, Chunk, ChunkDescriptor, Cut, DecodedUpdates, Digest, Genesis,
-    GenesisAccounts, GenesisKeys, Manifest, Outcome, PublicKey, Update, UpdateId,
+    GenesisAccounts, GenesisKeys, KeyColumns, Manifest, Outcome, PublicKey, Update, UpdateId,
     compute_chunk_list_root, compute_outcomes_root, describe_chunks, pack_chunks,
 };
 
 use crate::{
-    AdmissionView, Effects, LedgerError, LedgerState, RootBatch, admission::Admission, list_decoded,
+    AdmissionView, Effects, LedgerError, LedgerState, RootBatch,
+    admission::{Admission, CutRules},
+    list_decoded,
 };
 
 /// A checkpoint that awaits its certificate.
@@ -34,7 +36,8 @@ impl CheckpointBuilder {
     /// Returns a builder at checkpoint 0.
     pub fn from_genesis(genesis: &Genesis, accounts: GenesisAccounts) -> Result<Self, LedgerError> {
         let header = genesis.to_header();
-        let state = LedgerState::from_columns(genesis, &header, accounts.balances, Vec::new())?;
+        let state =
+            LedgerState::from_columns(genesis, &header, accounts.balances, KeyColumns::default())?;
         Ok(Self::from_state(genesis, accounts.keys, header, state))
     }
 
@@ -46,9 +49,8 @@ impl CheckpointBuilder {
         header: CheckpointHeader,
         state: LedgerState,
     ) -> Self {
-        let mut admission =
-            Admission::new(genesis.parameters.max_ttl_ms, header.timestamp_ms, genesis_keys.into());
-        admission.record_keys(header.account_count, state.get_opened_keys());
+        let mut admission = Admission::new(genesis, header.timestamp_ms, genesis_keys.into());
+        admission.keys.extend_to(state.get_keys());
         let authority_count = genesis.authority_keys.len();
         Self { header, state, admission: Arc::new(RwLock::new(admission)), authority_count }
     }
@@ -77,14 +79,16 @@ impl CheckpointBuilder {
         AdmissionView(self.admission.clone())
     }
 
-    /// Builds the next checkpoint. `candidates` are the bodies of `cut`'s commitments, in any
-    /// order; the caller has verified their signatures.
+    /// Builds the next checkpoint under the `rules_version` of its era. `candidates` are the bodies of
+    /// `cut`'s commitments, in any order; the caller has verified their signatures.
     pub fn build(
         &mut self,
         cut: Cut,
+        rules_version: u16,
         candidates: impl IntoIterator<Item = Update>,
     ) -> BuiltCheckpoint {
-        let updates = self.admission.read().select_updates(cut.timestamp_ms, candidates);
+        let rules = CutRules { timestamp_ms: cut.timestamp_ms, rules_version };
+        let updates = self.admission.read().select_updates(rules, candidates);
         let chunks = pack_chunks(&updates);
         let descriptors = describe_chunks(&chunks);
         self.build_from_chunks(cut, chunks, descriptors)
@@ -95,13 +99,15 @@ impl CheckpointBuilder {
     pub fn count_admissible(
         &self,
         timestamp_ms: u64,
+        rules_version: u16,
         chunks: &[Arc<DecodedUpdates>],
         signers: &[PublicKey],
     ) -> usize {
-        let admission = self.admission.read();
-        let chunks = chunks.iter().inspect(|chunk| admission.prefetch_keys(&chunk.ids));
-        let updates = chunks.flat_map(|chunk| &chunk.ids).zip(signers);
-        updates.filter(|(id, signer)| admission.is_admissible(timestamp_ms, id, signer)).count()
+        self.admission.read().count_admissible(
+            CutRules { timestamp_ms, rules_version },
+            chunks,
+            signers,
+        )
     }
 
     /// The last step of [`Self::build`], for a caller that has done the others. The updates of
@@ -162,9 +168,10 @@ impl CheckpointBuilder {
             outcomes_root: compute_outcomes_root(&effects.outcomes),
             account_count: self.state.balances.len() as u64,
             state_root: get_state_root(&mut self.state),
-            ..parent.with_era(cut.get_era(), next_era)
+            rotation_count: self.state.get_keys().rotations.len() as u64,
+            ..parent
         };
-        self.record_checkpoint(header, &effects);
+        self.record_checkpoint(header.with_era(cut.get_era(), next_era), &effects);
         effects
     }
 
@@ -179,7 +186,7 @@ impl CheckpointBuilder {
     fn record_checkpoint(&mut self, header: CheckpointHeader, effects: &Effects) {
         let mut admission = self.admission.write();
         admission.record_ids(header.timestamp_ms, &effects.ids);
-        admission.record_keys(header.account_count, self.state.get_opened_keys());
+        admission.keys.extend_to(self.state.get_keys());
         self.header = header;
     }
 }

@@ -160,6 +160,7 @@ impl LedgerState {
                 return Ok(Outcome::NotRegistrar);
             }
             CompactOperation::OpenAccount { ref key } => self.append_account(**key),
+            CompactOperation::RotateKey { ref key } => self.rotate_key(id.payer, **key),
             CompactOperation::Transfer { payee, amount } => {
                 let Some(payee_balance) = self.get_balance(payee) else {
                     return Ok(Outcome::UnknownPayee);

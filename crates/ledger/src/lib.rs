@@ -3,6 +3,7 @@
 //! Every node executes certified checkpoints on a [`LedgerState`]. Authorities also decide which
 //! updates a checkpoint admits, with a [`CheckpointBuilder`]. Both are deterministic and do no I/O.
 
+mod account_keys;
 mod admission;
 mod balance_tree;
 mod builder;
@@ -11,7 +12,7 @@ mod root_batch;
 mod state;
 pub mod testing;
 
-pub use admission::AdmissionView;
+pub use admission::{AdmissionError, AdmissionView, RotationError};
 pub use builder::{BuiltCheckpoint, CheckpointBuilder};
 pub use execution::{Effects, Posting, list_decoded, revert_transfers};
 use quorumsync_types::{CheckpointNumber, InvalidData, UpdateId};

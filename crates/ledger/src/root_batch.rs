@@ -65,7 +65,11 @@ impl RootBatch {
     ) {
         let number = parent.number.next();
         if !state.has_legacy_root {
-            self.claims.push(RootClaim { number, state_root, keys_digest: state.keys_digest });
+            self.claims.push(RootClaim {
+                number,
+                state_root,
+                keys_digest: state.key_digests.compute_root(),
+            });
         }
         let openings =
             (parent.account_count as usize..state.balances.len()).map(|index| (index, None));

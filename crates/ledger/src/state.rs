@@ -1,8 +1,9 @@
 //! The accounts at one checkpoint, and their root.
 
 use quorumsync_types::{
-    AccountId, BalanceProof, CheckpointHeader, CheckpointProof, Digest, Genesis, PublicKey,
-    SliceProof, allocate_column, compute_state_root, extend_keys_digest, get_element_range,
+    AccountId, BalanceProof, CheckpointHeader, CheckpointProof, Digest, Genesis, KeyColumns,
+    KeyDigests, KeyRotation, PublicKey, SliceProof, allocate_column, compute_state_root,
+    get_element_range,
 };
 use rayon::prelude::*;
 
@@ -11,14 +12,14 @@ use crate::{
     balance_tree::{ACCOUNTS_PER_PAGE, ACCOUNTS_PER_TASK, BalanceTree, MIN_PARALLEL_ACCOUNTS},
 };
 
-/// Every balance, and the keys of the accounts opened since genesis. Genesis keys enter the state
+/// Every balance, and the keys that were added since genesis. Genesis keys enter the state
 /// root only through their digest, so a mirror never loads them.
 pub struct LedgerState {
     pub(crate) registrar: AccountId,
     pub(crate) balances: Vec<u64>,
     pub(crate) tree: BalanceTree,
-    opened_keys: Vec<PublicKey>,
-    pub(crate) keys_digest: Digest,
+    keys: KeyColumns,
+    pub(crate) key_digests: KeyDigests,
     /// Between root checks: whether a legacy cut would have given the last checkpoint a legacy root.
     pub(crate) has_legacy_root: bool,
 }
@@ -27,7 +28,7 @@ impl Clone for LedgerState {
     fn clone(&self) -> Self {
         let mut balances = allocate_column(self.balances.len());
         copy_balances(&mut balances, &self.balances);
-        Self { balances, tree: self.tree.clone(), opened_keys: self.opened_keys.clone(), ..*self }
+        Self { balances, tree: self.tree.clone(), keys: self.keys.clone(), ..*self }
     }
 }
 
@@ -60,9 +61,9 @@ impl LedgerState {
         genesis: &Genesis,
         header: &CheckpointHeader,
         balances: Vec<u64>,
-        opened_keys: Vec<PublicKey>,
+        keys: KeyColumns,
     ) -> Result<Self, LedgerError> {
-        let mut state = Self::create_unchecked(genesis, balances, opened_keys);
+        let mut state = Self::create_unchecked(genesis, balances, keys);
         state.check_state_root(header)?;
         Ok(state)
     }
@@ -73,11 +74,11 @@ impl LedgerState {
         genesis: &Genesis,
         header: &CheckpointHeader,
         balances: Vec<u64>,
-        opened_keys: Vec<PublicKey>,
+        keys: KeyColumns,
     ) -> Result<Self, LedgerError> {
         let supply: u128 = balances.iter().copied().map(u128::from).sum();
         LedgerError::check_match(supply == genesis.supply.into(), "supply", header.number)?;
-        let mut state = Self::create_unchecked(genesis, balances, opened_keys);
+        let mut state = Self::create_unchecked(genesis, balances, keys);
         state.has_legacy_root = state.balances.len() > ACCOUNTS_PER_PAGE;
         state.check_state_root(header)?;
         Ok(state)
@@ -85,20 +86,19 @@ impl LedgerState {
 
     /// Returns a placeholder that matches no checkpoint.
     pub fn without_accounts(genesis: &Genesis) -> Self {
-        Self::create_unchecked(genesis, Vec::new(), Vec::new())
+        Self::create_unchecked(genesis, Vec::new(), KeyColumns::default())
     }
 
-    fn create_unchecked(
-        genesis: &Genesis,
-        balances: Vec<u64>,
-        opened_keys: Vec<PublicKey>,
-    ) -> Self {
+    fn create_unchecked(genesis: &Genesis, balances: Vec<u64>, keys: KeyColumns) -> Self {
+        let mut key_digests = KeyDigests::from_genesis(genesis);
+        key_digests.add_opened_keys(&keys.opened);
+        key_digests.add_rotations(&keys.rotations);
         Self {
             registrar: genesis.registrar,
             tree: BalanceTree::new(balances.len()),
-            keys_digest: opened_keys.chunks(1).fold(genesis.keys_digest, extend_keys_digest),
+            key_digests,
             balances,
-            opened_keys,
+            keys,
             has_legacy_root: false,
         }
     }
@@ -113,8 +113,8 @@ impl LedgerState {
         &self.balances
     }
 
-    pub fn get_opened_keys(&self) -> &[PublicKey] {
-        &self.opened_keys
+    pub fn get_keys(&self) -> &KeyColumns {
+        &self.keys
     }
 
     /// Tells whether the last checked root is a legacy root, as docs/formats.md defines it. That
@@ -139,7 +139,10 @@ impl LedgerState {
     pub(crate) fn update_state_root(&mut self) -> Digest {
         let complete_root = self.update_complete_root();
         if self.has_legacy_root {
-            return compute_state_root(self.tree.compute_legacy_root(), self.keys_digest);
+            return compute_state_root(
+                self.tree.compute_legacy_root(),
+                self.key_digests.compute_root(),
+            );
         }
         complete_root
     }
@@ -151,7 +154,7 @@ impl LedgerState {
 
     /// Returns the root over every balance. Nothing may have executed since the last root check.
     pub fn get_complete_root(&self) -> Digest {
-        compute_state_root(self.tree.get_root(), self.keys_digest)
+        compute_state_root(self.tree.get_root(), self.key_digests.compute_root())
     }
 
     /// Opens the state root at `accounts`. Nothing may have executed since the last root check.
@@ -161,7 +164,7 @@ impl LedgerState {
             accounts.iter().map(|account| get_element_range::<u64>(account.0 as usize)).collect();
         BalanceOpening {
             balances_root: self.tree.get_root(),
-            keys_digest: self.keys_digest,
+            keys_digest: self.key_digests.compute_root(),
             balances: SliceProof::build_with(column, &ranges, |range| {
                 self.tree.get_subtree_hash(range)
             }),
@@ -176,13 +179,13 @@ impl LedgerState {
     ) {
         self.tree.mark_appended(self.balances.len()..newer.balances.len());
         self.balances.extend_from_slice(&newer.balances[self.balances.len()..]);
-        self.opened_keys.extend_from_slice(&newer.opened_keys[self.opened_keys.len()..]);
+        self.keys.extend_to(&newer.keys);
         for posting in effects.into_iter().flat_map(|effects| &effects.postings) {
             let index = posting.account.0 as usize;
             self.balances[index] = newer.balances[index];
             self.tree.mark_changed(index);
         }
-        self.keys_digest = newer.keys_digest;
+        self.key_digests = newer.key_digests;
         self.has_legacy_root = newer.has_legacy_root;
         self.tree.copy_changes(&newer.tree);
     }
@@ -198,7 +201,13 @@ impl LedgerState {
     pub(crate) fn append_account(&mut self, key: PublicKey) {
         self.tree.mark_appended(self.balances.len()..self.balances.len() + 1);
         self.balances.push(0);
-        self.opened_keys.push(key);
-        self.keys_digest = extend_keys_digest(self.keys_digest, &[key]);
+        self.keys.opened.push(key);
+        self.key_digests.add_opened_keys(&[key]);
+    }
+
+    pub(crate) fn rotate_key(&mut self, account: AccountId, key: PublicKey) {
+        let rotation = KeyRotation::new(account, key);
+        self.keys.rotations.push(rotation);
+        self.key_digests.add_rotations(&[rotation]);
     }
 }

@@ -32,7 +32,8 @@ impl TestChain {
     ) -> (VerifiedWindow, Vec<VerifiedChunk>) {
         let (mut manifests, mut chunks) = (Vec::new(), Vec::new());
         for (cut, updates) in cuts {
-            let built = self.builder.build(cut, updates);
+            let rules_version = self.ledger.eras.get_current().descriptor.rules_version;
+            let built = self.builder.build(cut, rules_version, updates);
             let verified = built.manifest.verify_chunks(built.chunks);
             chunks.extend(verified.expect("the manifest describes these chunks"));
             manifests.push(built.manifest);

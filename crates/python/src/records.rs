@@ -34,9 +34,12 @@ pub fn create_balance<'py>(py: Python<'py>, context: &ReadContext, balance: u64)
 }
 
 pub fn create_update<'py>(py: Python<'py>, update: &UpdateRecord) -> Record<'py> {
-    let (payee, amount, key) = match update.operation {
-        OperationRecord::Transfer { payee, amount } => (Some(payee.0), Some(amount.0), None),
-        OperationRecord::OpenAccount { key } => (None, None, Some(key.to_string())),
+    let (operation, payee, amount, key) = match update.operation {
+        OperationRecord::Transfer { payee, amount } => {
+            ("transfer", Some(payee.0), Some(amount.0), None)
+        }
+        OperationRecord::OpenAccount { key } => ("open_account", None, None, Some(key.to_string())),
+        OperationRecord::RotateKey { key } => ("rotate_key", None, None, Some(key.to_string())),
     };
     let fields = (
         update.id.to_string(),
@@ -44,6 +47,7 @@ pub fn create_update<'py>(py: Python<'py>, update: &UpdateRecord) -> Record<'py>
         update.checkpoint.0,
         update.outcome.to_string(),
         update.payer.0,
+        operation,
         payee,
         amount,
         key,

@@ -116,6 +116,20 @@ impl Signer {
             extract_expiry(ttl_s, expires_at)?,
         )
     }
+
+    /// Sign the replacement of the payer's key by `public_key`. Once that is saved, only a new `Signer` works.
+    #[pyo3(signature = (public_key, *, memo = None, ttl_s = None, expires_at = None))]
+    fn sign_key_rotation(
+        &self,
+        py: Python<'_>,
+        public_key: &str,
+        memo: Option<Memo>,
+        ttl_s: Option<f64>,
+        expires_at: Option<&Bound<'_, PyAny>>,
+    ) -> PyResult<SignedUpdate> {
+        let key = parse_public_key(public_key).map_err(create_value_error)?;
+        self.sign_update(py, Operation::RotateKey { key }, memo, extract_expiry(ttl_s, expires_at)?)
+    }
 }
 
 impl Signer {

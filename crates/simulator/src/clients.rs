@@ -1,11 +1,12 @@
 //! Clients that submit valid, conflicting and invalid updates, and read from mirrors.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use bytes::Bytes;
 use quorumsync_sync::{Command, ProvenNonces};
 use quorumsync_types::{
-    AccountId, CheckpointNumber, LedgerId, NodeId, Nonce, Operation, SecretKey, Update, UpdateId,
+    AccountId, CheckpointNumber, LedgerId, NodeId, Nonce, Operation, ROTATION_RULES_VERSION,
+    SecretKey, Update, UpdateId, UpdateView,
     testing::{INITIAL_BALANCE, TestLedger},
 };
 use rand::{RngExt, seq::IndexedRandom};
@@ -21,6 +22,9 @@ use crate::{
 };
 
 const REGISTRAR: AccountId = AccountId(0);
+/// The accounts that rotate their keys, in a plan whose rules ever allow that.
+const ROTATING_ACCOUNTS: Range<u64> = 0..4;
+const ROTATION_PROBABILITY: f64 = 0.3;
 const RESEND_INTERVAL: Duration = Duration::from_secs(1);
 /// Together these exceed one chunk.
 const BURST_UPDATE_COUNT: usize = 80;
@@ -45,6 +49,8 @@ pub(crate) struct Clients {
     created_updates: Vec<Update>,
     /// The creation time of the newest update that is saved.
     newest_saved_time: Option<Duration>,
+    /// The current key of each of [`ROTATING_ACCOUNTS`] with its rotation count; empty if they never rotate.
+    rotated_keys: Vec<(u64, SecretKey)>,
     sends_nonces: bool,
     /// When each nonce that has no proof yet was chosen.
     nonce_times: BTreeMap<Nonce, Duration>,
@@ -57,7 +63,12 @@ impl Clients {
             (0..plan.hosts.len()).partition(|&host| plan.hosts[host].node.is_authority());
         authorities
             .retain(|&host| !plan.load.avoids_byzantine || plan.hosts[host].role == Role::Honest);
+        let rotates_keys = plan.eras.iter().any(|era| era.rules_version >= ROTATION_RULES_VERSION);
+        let rotated_keys = (ROTATING_ACCOUNTS.filter(|_| rotates_keys))
+            .map(|index| (0, ledger.get_account_key(AccountId(index)).clone()))
+            .collect();
         Self {
+            rotated_keys,
             ledger,
             load: plan.load.clone(),
             authorities: authorities
@@ -88,6 +99,7 @@ impl Clients {
     ) -> Vec<(HostIndex, Input)> {
         let (now, rng) = (scheduler.now, &mut scheduler.rng);
         self.remove_settled_updates(now, history);
+        self.follow_rotations(history);
         self.create_batch(now, history.get_newest_header().account_count, rng);
 
         let mut submissions = Vec::new();
@@ -97,6 +109,9 @@ impl Clients {
         }
         if rng.random_bool(IRREGULAR_PROBABILITY) {
             submissions.extend(self.create_irregular_update(rng).map(|body| vec![body]));
+        }
+        if !self.rotated_keys.is_empty() && rng.random_bool(ROTATION_PROBABILITY) {
+            submissions.extend(self.create_rotations(now, rng).map(|body| vec![body]));
         }
         let mut members = self.authorities.clone();
         members.retain(|&(_, node)| self.ledger.eras.is_member(node));
@@ -148,7 +163,13 @@ impl Clients {
                 self.newest_saved_time = self.newest_saved_time.max(Some(batch.created_at));
                 self.recorder.record_save(now, batch.created_at, header.number);
             }
-            batch.updates.retain(|update| update.id().expires_at_ms > header.timestamp_ms);
+            // An update whose key is replaced can never be saved.
+            batch.updates.retain(|update| {
+                let UpdateView { id, signer, .. } = update.view();
+                let rotated = self.rotated_keys.get(id.payer.0 as usize);
+                id.expires_at_ms > header.timestamp_ms
+                    && rotated.is_none_or(|(_, key)| key.public_key() == *signer)
+            });
             !batch.updates.is_empty()
         });
     }
@@ -185,8 +206,47 @@ impl Clients {
         self.pending.push(PendingBatch { updates, created_at: now, resend_time: now });
     }
 
+    fn follow_rotations(&mut self, history: &History) {
+        for (account, entry) in ROTATING_ACCOUNTS.map(AccountId).zip(&mut self.rotated_keys) {
+            let count = history.count_rotations(account);
+            if count != entry.0 {
+                *entry = (count, self.ledger.derive_rotated_key(account, count));
+            }
+        }
+    }
+
+    /// Returns a rotation, one that races it or returns to an earlier key, and a transfer by an earlier
+    /// or the next key. The other pending updates of the account race it too.
+    fn create_rotations(&self, now: Duration, rng: &mut ChaCha8Rng) -> [Bytes; 3] {
+        let payer = AccountId(rng.random_range(ROTATING_ACCOUNTS));
+        let count = self.rotated_keys[payer.0 as usize].0;
+        let derive_key = |count| self.ledger.derive_rotated_key(payer, count);
+        let rotate_to = |count| Operation::RotateKey { key: derive_key(count).public_key() };
+        let updates = [
+            (count, rotate_to(count + 1)),
+            (count, rotate_to(rng.random_range(0..=count + 1))),
+            (rng.random_range(0..=count + 1), draw_transfer(ROTATING_ACCOUNTS.end, rng)),
+        ];
+        updates.map(|(signer_count, operation)| {
+            let ttl_ms = rng.random_range(1..=self.ledger.genesis.parameters.max_ttl_ms);
+            let id =
+                UpdateId { expires_at_ms: to_unix_ms(now) + ttl_ms, payer, nonce: rng.random() };
+            let update = Update::sign(
+                id,
+                operation,
+                &[],
+                &derive_key(signer_count),
+                self.ledger.eras.ledger_id(),
+            );
+            update.expect("the memo is empty").bytes().clone()
+        })
+    }
+
     /// All accounts that are opened after genesis share one key.
     fn get_key(&self, account: AccountId) -> &SecretKey {
+        if let Some((_, key)) = self.rotated_keys.get(account.0 as usize) {
+            return key;
+        }
         self.ledger.get_account_key(AccountId(account.0.min(self.ledger.genesis.account_count)))
     }
 

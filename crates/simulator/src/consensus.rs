@@ -41,6 +41,7 @@ pub fn run_simulation(plan: &Plan, create_interceptor: InterceptorFactory) -> Re
     header.compute_digest().hash(&mut trace);
     statistics.add_count("checkpoints", header.number.0);
     statistics.add_count("updates_saved", header.cumulative_update_count);
+    statistics.add_count("keys_rotated", header.rotation_count);
     statistics.add_count("eras_changed", header.era.0.into());
     statistics.add_count("leaders_excluded", checker.history.eras.count_exclusions() as u64);
     statistics.add_count("proofs_saved", saved_proof_count);
@@ -139,8 +140,10 @@ impl Workload for ConsensusWorkload<'_> {
     }
 
     fn can_lose_data(&self, index: HostIndex) -> bool {
-        let other_count = self.checker.iter_recovering().filter(|&host| host != index).count();
+        let is_other = |&host: &HostIndex| host != index && !self.plan.is_lost(host);
+        let other_count = self.checker.iter_recovering().filter(is_other).count();
         !self.plan.hosts[index].node.is_authority()
+            || self.plan.is_lost(index)
             || self.plan.max_recovering_count.is_none_or(|max_count| other_count < max_count)
     }
 

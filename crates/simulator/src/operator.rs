@@ -108,6 +108,7 @@ impl Operator {
         let next = EraDescriptor {
             stream_rate,
             stream_byte_rate,
+            rules_version: era.rules_version,
             ..self.ledger.describe_era(&era.members, &era.standbys)
         };
         let quorum = next.to_committee(self.ledger.eras.ledger_id()).quorum() as u16;

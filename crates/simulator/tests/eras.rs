@@ -5,7 +5,7 @@ use std::time::Duration;
 use quorumsync_simulator::{
     EraPlan, FaultAction, HostAction, HostIndex, Plan, Property, Report, run_simulation,
 };
-use quorumsync_types::AuthorityIndex;
+use quorumsync_types::{AuthorityIndex, FIRST_RULES_VERSION, ROTATION_RULES_VERSION};
 
 const MAX_PAUSE: Duration = Duration::from_secs(2);
 
@@ -33,6 +33,7 @@ fn add_era(
         members,
         standbys,
         stream_rate,
+        rules_version: FIRST_RULES_VERSION,
         handover_faults: Vec::new(),
     })
 }
@@ -95,6 +96,19 @@ fn key_is_rotated_without_a_standby_if_the_others_are_a_quorum() {
     add_era(&mut plan, 1..5, []);
     add_era(&mut plan, 2..6, []);
     assert!(run_to_convergence(&plan) < MAX_PAUSE);
+}
+
+#[test]
+fn accounts_rotate_their_keys_while_authorities_restart_and_join() {
+    let mut plan = create_plan(9, 4);
+    add_era(&mut plan, 0..4, [4]).rules_version = ROTATION_RULES_VERSION;
+    let era = add_era(&mut plan, 1..5, []);
+    (era.rules_version, era.start_time) = (ROTATION_RULES_VERSION, Duration::from_secs(8));
+    add_faults(&mut plan, 5, &[1], &[HostAction::LosePower, HostAction::Start]);
+    add_faults(&mut plan, 12, &[2], &[HostAction::WipeDisk, HostAction::Start]);
+    let report = run_plan(&plan);
+    assert_eq!(report.violation, None);
+    assert!(report.statistics.0["keys_rotated"] >= 10, "{:?}", report.statistics);
 }
 
 #[test]

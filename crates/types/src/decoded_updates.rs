@@ -7,6 +7,7 @@ use crate::{AccountId, InvalidData, Operation, PublicKey, UpdateId, UpdateView};
 pub enum CompactOperation {
     Transfer { payee: AccountId, amount: u64 },
     OpenAccount { key: Box<PublicKey> },
+    RotateKey { key: Box<PublicKey> },
 }
 
 /// The updates of a chunk without their signers, memos and signatures, in about a tenth of its size.
@@ -33,6 +34,9 @@ impl DecodedUpdates {
                 }
                 Operation::OpenAccount { key } => {
                     operations.push(CompactOperation::OpenAccount { key: key.into() })
+                }
+                Operation::RotateKey { key } => {
+                    operations.push(CompactOperation::RotateKey { key: key.into() })
                 }
             }
         }

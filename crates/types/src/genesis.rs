@@ -123,6 +123,7 @@ impl Genesis {
             state_root: compute_state_root(self.balances_root, self.keys_digest),
             era: EraNumber::GENESIS,
             next_era: None,
+            rotation_count: 0,
         }
     }
 }

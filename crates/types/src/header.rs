@@ -43,6 +43,13 @@ pub struct CheckpointHeader {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[serde(deserialize_with = "deserialize_next_era")]
     pub next_era: Option<EraDigest>,
+    /// Key rotations in this checkpoint and all earlier ones. Zero is omitted.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub rotation_count: u64,
+}
+
+fn is_zero(count: &u64) -> bool {
+    *count == 0
 }
 
 /// The fields in order. Version 1 ends after `state_root`. A missing `next_era` is the zero digest,
@@ -66,16 +73,17 @@ impl BorshSerialize for CheckpointHeader {
             state_root,
             era,
             next_era,
+            rotation_count,
         } = self;
         let position = (format_version, ledger_id, number, parent_digest, cut_digest, timestamp_ms);
         let totals = (cumulative_update_count, cumulative_byte_count, cumulative_chunk_count);
         let roots = (chunk_list_root, outcomes_root, account_count, state_root);
         BorshSerialize::serialize(&(position, update_count, totals, roots), writer)?;
         // JSON can combine any version with any values, and the digest must still cover them all.
-        if *format_version == CheckpointVersion::V1 && era.is_genesis() && next_era.is_none() {
+        if *format_version == CheckpointVersion::V1 && self.fits_first_version() {
             return Ok(());
         }
-        BorshSerialize::serialize(&(era, next_era.unwrap_or_default()), writer)
+        BorshSerialize::serialize(&(era, next_era.unwrap_or_default(), rotation_count), writer)
     }
 }
 
@@ -87,9 +95,9 @@ impl BorshDeserialize for CheckpointHeader {
             BorshDeserialize::deserialize_reader(reader)?;
         let (chunk_list_root, outcomes_root, account_count, state_root) =
             BorshDeserialize::deserialize_reader(reader)?;
-        let (era, next_era) = match format_version {
+        let (era, next_era, rotation_count) = match format_version {
             CheckpointVersion::V1 => Default::default(),
-            CheckpointVersion::V2 => <(EraNumber, EraDigest)>::deserialize_reader(reader)?,
+            CheckpointVersion::V2 => <(EraNumber, EraDigest, u64)>::deserialize_reader(reader)?,
         };
         Ok(Self {
             format_version,
@@ -108,6 +116,7 @@ impl BorshDeserialize for CheckpointHeader {
             state_root,
             era,
             next_era: to_next_era(next_era),
+            rotation_count,
         })
     }
 }
@@ -124,16 +133,21 @@ fn deserialize_next_era<'de, D: serde::Deserializer<'de>>(
 
 impl CheckpointHeader {
     /// The encoded length in each version.
-    pub const ENCODED_LENGTHS: [usize; 2] = [246, 282];
+    pub const ENCODED_LENGTHS: [usize; 2] = [246, 290];
 
-    /// Sets both fields, and the lowest version that holds them.
+    /// Sets both fields, and the lowest version that holds all values.
     #[must_use]
     pub fn with_era(self, era: EraNumber, next_era: Option<EraDigest>) -> Self {
-        let format_version = match (era, next_era) {
-            (EraNumber::GENESIS, None) => CheckpointVersion::V1,
-            _ => CheckpointVersion::V2,
+        let header = Self { era, next_era, ..self };
+        let format_version = match header.fits_first_version() {
+            true => CheckpointVersion::V1,
+            false => CheckpointVersion::V2,
         };
-        Self { format_version, era, next_era, ..self }
+        Self { format_version, ..header }
+    }
+
+    fn fits_first_version(&self) -> bool {
+        self.era.is_genesis() && self.next_era.is_none() && self.rotation_count == 0
     }
 
     pub fn compute_digest(&self) -> CheckpointDigest {

@@ -1,7 +1,7 @@
 //! The transfer of a certified state, in parts that are each verified on arrival.
 //!
-//! A balance part is a subtree of the balance column's BLAKE3 tree. A key part is a segment of the
-//! keys' hash chain, preceded by the digest that it extends, so key parts verify from last to first.
+//! A balance part is a subtree of the balance column's BLAKE3 tree. A part of either key column is a
+//! segment of its hash chain, preceded by the digest that it extends, so those verify from last to first.
 
 use std::{collections::BTreeMap, fmt, ops::Range};
 
@@ -10,11 +10,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
-    CheckpointHeader, CheckpointProof, Digest, Domain, EraTable, InvalidData, MAX_CHUNK_BYTES,
-    PublicKey, compute_state_root, extend_keys_digest, hash_at_offset, require_match,
+    CheckpointHeader, CheckpointProof, Digest, Domain, EraTable, Genesis, InvalidData, KeyColumns,
+    KeyDigests, KeyRotation, MAX_CHUNK_BYTES, PublicKey, compute_state_root, hash_at_offset,
+    require_match,
 };
 
 const PART_BYTES: usize = MAX_CHUNK_BYTES;
+/// Far more than any node can hold, and few enough that each part has an index.
+const MAX_ROTATION_COUNT: u64 = 1 << 40;
 const MODE: Mode<'static> = Mode::KeyedHash(Domain::BALANCES.key());
 
 /// Names up to 256 KiB of one column by its index.
@@ -22,15 +25,47 @@ const MODE: Mode<'static> = Mode::KeyedHash(Domain::BALANCES.key());
 pub enum SnapshotPart {
     Balances(u32),
     OpenedKeys(u32),
+    Rotations(u32),
 }
 
 impl SnapshotPart {
+    /// The constructors, in the order of the columns.
+    pub const COLUMNS: [fn(u32) -> Self; 3] = [Self::Balances, Self::OpenedKeys, Self::Rotations];
+
+    /// Returns the position of its column in [`Self::COLUMNS`].
+    pub fn get_column_index(self) -> usize {
+        match self {
+            Self::Balances(_) => 0,
+            Self::OpenedKeys(_) => 1,
+            Self::Rotations(_) => 2,
+        }
+    }
+
     /// Returns this part's bytes within its column, or `None` if it lies beyond `column_length`.
     pub fn get_range(self, column_length: usize) -> Option<Range<usize>> {
-        let (Self::Balances(index) | Self::OpenedKeys(index)) = self;
-        let start = index as usize * PART_BYTES;
-        (start < column_length).then(|| start..column_length.min(start + PART_BYTES))
+        let (index, length) = match self {
+            Self::Balances(index) | Self::OpenedKeys(index) => (index, PART_BYTES),
+            Self::Rotations(index) => (index, PART_BYTES - PART_BYTES % size_of::<KeyRotation>()),
+        };
+        let start = index as usize * length;
+        (start < column_length).then(|| start..column_length.min(start + length))
     }
+
+    /// Lists the parts of columns with these lengths, in the order of their bytes.
+    pub fn list_all(column_lengths: [usize; 3]) -> impl Iterator<Item = Self> {
+        Self::COLUMNS.into_iter().zip(column_lengths).flat_map(|(create_part, length)| {
+            (0..).map(create_part).take_while(move |part| part.get_range(length).is_some())
+        })
+    }
+}
+
+/// Returns the bytes in each of [`SnapshotPart::COLUMNS`] at `header`.
+pub fn compute_column_lengths(genesis_account_count: u64, header: &CheckpointHeader) -> [usize; 3] {
+    [
+        header.account_count as usize * size_of::<u64>(),
+        (header.account_count - genesis_account_count) as usize * size_of::<PublicKey>(),
+        header.rotation_count as usize * size_of::<KeyRotation>(),
+    ]
 }
 
 /// Hashes the part at `offset` of the balance column of `header`. A sole part's hash is the root.
@@ -52,10 +87,35 @@ pub struct SnapshotOffer {
 pub struct SnapshotDigests {
     /// One result of [`hash_balance_part`] per part.
     pub balance_parts: Vec<ChainingValue>,
-    pub keys_digest: Digest,
+    pub keys: KeyDigests,
 }
 
 impl SnapshotDigests {
+    /// Returns the digests before any part is added.
+    pub fn new(genesis: &Genesis) -> Self {
+        Self { balance_parts: Vec::new(), keys: KeyDigests::from_genesis(genesis) }
+    }
+
+    /// Adds the next part of the state at `header`. Returns the digest that a key part extends.
+    pub fn add_part(
+        &mut self,
+        header: &CheckpointHeader,
+        part: SnapshotPart,
+        bytes: &[u8],
+    ) -> Option<Digest> {
+        let link = get_chain_end(&mut self.keys, part).copied();
+        match part {
+            SnapshotPart::Balances(index) => self.balance_parts.push(hash_balance_part(
+                header,
+                index as usize * PART_BYTES,
+                bytes,
+            )),
+            SnapshotPart::OpenedKeys(_) => self.keys.add_opened_keys(bytemuck::cast_slice(bytes)),
+            SnapshotPart::Rotations(_) => self.keys.add_rotations(bytemuck::cast_slice(bytes)),
+        }
+        link
+    }
+
     pub fn check_state_root(&self, header: &CheckpointHeader) -> Result<(), InvalidData> {
         // Hashes from another level of the tree would also merge to the root.
         let part_count = (header.account_count as usize).div_ceil(PART_BYTES / size_of::<u64>());
@@ -68,8 +128,17 @@ impl SnapshotDigests {
             Some([left, right]) => merge_subtrees_root(&left, &right, MODE).into(),
             None => self.balance_parts[0],
         };
-        let state_root = compute_state_root(Digest(balances_root), self.keys_digest);
+        let state_root = compute_state_root(Digest(balances_root), self.keys.compute_root());
         require_match(state_root == header.state_root, "snapshot state root", header.number)
+    }
+}
+
+/// Returns `None` for a part of the balances.
+fn get_chain_end(digests: &mut KeyDigests, part: SnapshotPart) -> Option<&mut Digest> {
+    match part {
+        SnapshotPart::Balances(_) => None,
+        SnapshotPart::OpenedKeys(_) => Some(&mut digests.opened),
+        SnapshotPart::Rotations(_) => Some(&mut digests.rotations),
     }
 }
 
@@ -90,10 +159,9 @@ pub struct SnapshotAssembler {
     header: CheckpointHeader,
     balance_hashes: Vec<ChainingValue>,
     parts: BTreeMap<SnapshotPart, Bytes>,
-    key_column_length: usize,
-    /// The key parts that are still missing, and the digest of the chain through them.
-    missing_key_part_count: u32,
-    keys_digest: Digest,
+    column_lengths: [usize; 3],
+    /// The digests of the chains through the key parts that are still missing.
+    key_digests: KeyDigests,
 }
 
 /// The state at a certified checkpoint. Only a [`SnapshotAssembler`] creates one.
@@ -116,16 +184,19 @@ impl SnapshotAssembler {
             "account_count",
             header.number,
         )?;
-        let key_column_length =
-            (header.account_count - genesis_account_count) as usize * size_of::<PublicKey>();
+        // Retired keys can certify any count, and the caller checks the anchor only afterwards.
+        require_match(
+            header.rotation_count <= MAX_ROTATION_COUNT,
+            "rotation_count",
+            header.number,
+        )?;
         Ok(Self {
             checkpoint: offer.checkpoint,
             header,
             balance_hashes: offer.digests.balance_parts,
             parts: BTreeMap::new(),
-            key_column_length,
-            missing_key_part_count: key_column_length.div_ceil(PART_BYTES) as u32,
-            keys_digest: offer.digests.keys_digest,
+            column_lengths: compute_column_lengths(genesis_account_count, &header),
+            key_digests: offer.digests.keys,
         })
     }
 
@@ -139,43 +210,50 @@ impl SnapshotAssembler {
 
     /// Lists all parts, in an order in which each can be verified.
     pub fn list_parts(&self) -> impl Iterator<Item = SnapshotPart> + use<> {
-        let key_parts = (0..self.key_column_length.div_ceil(PART_BYTES) as u32).rev();
-        let balance_parts = (0..self.balance_hashes.len() as u32).map(SnapshotPart::Balances);
-        key_parts.map(SnapshotPart::OpenedKeys).chain(balance_parts)
+        let mut parts = Vec::from_iter(SnapshotPart::list_all(self.column_lengths));
+        parts.rotate_left(self.balance_hashes.len());
+        let key_part_count = parts.len() - self.balance_hashes.len();
+        parts[..key_part_count].reverse();
+        parts.into_iter()
     }
 
     /// Tells whether the digest of `part` is known. That of a key part comes with the next one.
     pub fn can_verify(&self, part: SnapshotPart) -> bool {
-        match part {
-            SnapshotPart::Balances(index) => (index as usize) < self.balance_hashes.len(),
-            SnapshotPart::OpenedKeys(index) => {
-                Some(index) == self.missing_key_part_count.checked_sub(1)
-            }
-        }
+        let next = match part {
+            SnapshotPart::Balances(_) => return self.get_range(part).is_some(),
+            SnapshotPart::OpenedKeys(index) => SnapshotPart::OpenedKeys(index.saturating_add(1)),
+            SnapshotPart::Rotations(index) => SnapshotPart::Rotations(index.saturating_add(1)),
+        };
+        self.get_range(part).is_some()
+            && !self.parts.contains_key(&part)
+            && (self.get_range(next).is_none() || self.parts.contains_key(&next))
     }
 
     /// Fails, and changes nothing, unless `part` can be verified and `bytes` are its content.
     pub fn add_part(&mut self, part: SnapshotPart, bytes: Bytes) -> Result<(), InvalidData> {
         let require = |matches| require_match(matches, "snapshot part", self.header.number);
         require(self.can_verify(part))?;
-        let get_range = |column_length| part.get_range(column_length).unwrap_or_default();
-        match part {
-            SnapshotPart::Balances(index) => {
-                let range = get_range(self.header.account_count as usize * size_of::<u64>());
-                require(bytes.len() == range.len())?;
-                let hash = hash_balance_part(&self.header, range.start, &bytes);
-                require(hash == self.balance_hashes[index as usize])?;
-            }
-            SnapshotPart::OpenedKeys(index) => {
-                let range = get_range(self.key_column_length);
-                require(bytes.len() == size_of::<Digest>() + range.len())?;
-                let (previous, keys) = split_key_part(&bytes);
-                require(keys.chunks(1).fold(previous, extend_keys_digest) == self.keys_digest)?;
-                (self.missing_key_part_count, self.keys_digest) = (index, previous);
-            }
+        let range = self.get_range(part).unwrap_or_default();
+        let mut earlier = self.key_digests;
+        if let Some(link) = get_chain_end(&mut earlier, part) {
+            require(bytes.len() == size_of::<Digest>() + range.len())?;
+            let (previous, entries) = bytes.split_at(size_of::<Digest>());
+            *link = *bytemuck::from_bytes(previous);
+            let mut digests = SnapshotDigests { balance_parts: Vec::new(), keys: earlier };
+            digests.add_part(&self.header, part, entries);
+            require(digests.keys == self.key_digests)?;
+            self.key_digests = earlier;
+        } else {
+            require(bytes.len() == range.len())?;
+            let hash = hash_balance_part(&self.header, range.start, &bytes);
+            require(hash == self.balance_hashes[range.start / PART_BYTES])?;
         }
         self.parts.insert(part, bytes);
         Ok(())
+    }
+
+    fn get_range(&self, part: SnapshotPart) -> Option<Range<usize>> {
+        part.get_range(self.column_lengths[part.get_column_index()])
     }
 
     pub fn get_part(&self, part: SnapshotPart) -> Option<&Bytes> {
@@ -184,15 +262,9 @@ impl SnapshotAssembler {
 
     /// Returns `None` while a part is missing.
     pub fn to_snapshot(&self) -> Option<Snapshot> {
-        (self.parts.len() == self.list_parts().count())
+        (self.parts.len() == SnapshotPart::list_all(self.column_lengths).count())
             .then(|| Snapshot { checkpoint: self.checkpoint.clone(), parts: self.parts.clone() })
     }
-}
-
-/// Returns the digest that a key part extends, and its keys.
-fn split_key_part(bytes: &[u8]) -> (Digest, &[PublicKey]) {
-    let (previous, keys) = bytes.split_at(size_of::<Digest>());
-    (*bytemuck::from_bytes(previous), bytemuck::cast_slice(keys))
 }
 
 impl Snapshot {
@@ -212,9 +284,18 @@ impl Snapshot {
         balances
     }
 
-    pub fn to_opened_keys(&self) -> Vec<PublicKey> {
-        let parts = self.parts.range(SnapshotPart::OpenedKeys(0)..);
-        parts.flat_map(|(_, bytes)| split_key_part(bytes).1).copied().collect()
+    pub fn to_keys(&self) -> KeyColumns {
+        let mut columns = KeyColumns::default();
+        for (part, bytes) in self.parts.range(SnapshotPart::OpenedKeys(0)..) {
+            let entries = &bytes[size_of::<Digest>()..];
+            match part {
+                SnapshotPart::Rotations(_) => {
+                    columns.rotations.extend(bytemuck::cast_slice::<_, KeyRotation>(entries))
+                }
+                _ => columns.opened.extend(bytemuck::cast_slice::<_, PublicKey>(entries)),
+            }
+        }
+        columns
     }
 }
 

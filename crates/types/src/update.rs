@@ -27,6 +27,10 @@ pub enum Operation {
     OpenAccount {
         key: PublicKey,
     },
+    /// Replaces the payer's key. No later update that an earlier key has signed is admitted.
+    RotateKey {
+        key: PublicKey,
+    },
 }
 
 /// The result of executing a saved update. Only `Applied` changes state.
@@ -102,6 +106,7 @@ impl<'a> UpdateView<'a> {
                 Operation::Transfer { payee: AccountId(take_u64(input)?), amount: take_u64(input)? }
             }
             [1] => Operation::OpenAccount { key: PublicKey(*take_array(input)?) },
+            [2] => Operation::RotateKey { key: PublicKey(*take_array(input)?) },
             _ => return None,
         };
         let memo_length = u32::from_le_bytes(*take_array(input)?) as usize;

@@ -18,7 +18,7 @@ use crate::InvalidData;
 pub enum CheckpointVersion {
     #[default]
     V1,
-    /// Adds accusations and the closure to a cut, and the era and its successor to a header.
+    /// Adds accusations and the closure to a cut, and the era, its successor and the rotation count to a header.
     V2,
 }
 

@@ -10,7 +10,7 @@
 //! | the rest | the memos |
 //!
 //! A signer of 0 is the payer's genesis key, and any other is a 1-based index into the key table.
-//! An update that opens an account has such an index as its payee.
+//! An update that opens an account or rotates a key has such an index as its payee.
 
 use std::borrow::Cow;
 
@@ -50,13 +50,14 @@ const MEMO_LENGTH: usize = 7;
 
 const TRANSFER: u64 = 0;
 const OPEN_ACCOUNT: u64 = 1;
+const ROTATE_KEY: u64 = 2;
 const KEY_BYTES: usize = size_of::<PublicKey>();
 const SIGNATURE_PREFIX_BYTES: usize = 63;
 /// The genesis key of a payer is rarely in the cache or the TLB. Only prefetches that directly follow
 /// each other overlap their page walks, so this many are issued at once.
 const PREFETCH_BATCH_LENGTH: usize = 128;
 /// A key takes this much more than a payee and an amount.
-const OPEN_ACCOUNT_EXTRA_BYTES: usize = KEY_BYTES - 2 * size_of::<u64>();
+const KEY_EXTRA_BYTES: usize = KEY_BYTES - 2 * size_of::<u64>();
 
 pub(crate) fn is_column_encoded(encoded: &[u8]) -> bool {
     encoded.first().is_some_and(|flags| flags & COLUMNS_FLAG != 0)
@@ -116,6 +117,7 @@ pub(crate) fn write_updates(
         let (operation, payee, amount) = match update.operation {
             Operation::Transfer { payee, amount } => (TRANSFER, payee.0, amount),
             Operation::OpenAccount { key } => (OPEN_ACCOUNT, table.insert_key(key), 0),
+            Operation::RotateKey { key } => (ROTATE_KEY, table.insert_key(key), 0),
         };
         let row = [
             update.id.expires_at_ms,
@@ -203,9 +205,9 @@ impl<'a> UpdateColumns<'a> {
             }
             let mut fixed_size = MIN_UPDATE_BYTES;
             if get_value(OPERATION) != TRANSFER {
-                check_limit("operation", get_value(OPERATION), OPEN_ACCOUNT as usize)?;
+                check_limit("operation", get_value(OPERATION), ROTATE_KEY as usize)?;
                 find_key(key_table, get_value(PAYEE))?;
-                fixed_size += OPEN_ACCOUNT_EXTRA_BYTES;
+                fixed_size += KEY_EXTRA_BYTES;
             }
             let memo_length =
                 check_limit("memo length", get_value(MEMO_LENGTH), MAX_UPDATE_BYTES - fixed_size)?;

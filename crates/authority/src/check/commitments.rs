@@ -63,7 +63,7 @@ impl CommitmentCheck {
         for updates in verdicts.iter_mut().filter_map(|(_, verdict)| verdict.as_mut().ok()) {
             let ids = Vec::from_iter(updates.iter().map(|checked| checked.update.id()));
             admission.prefetch_keys(&ids);
-            updates.retain(|checked| check_admission(&checked.update, admission) == Ok(true));
+            updates.retain(|checked| check_admission(&checked.update, eras, admission) == Ok(true));
         }
         Completion::CommitmentsChecked(CheckedCommitments(verdicts))
     }

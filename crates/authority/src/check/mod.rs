@@ -5,8 +5,8 @@ mod submissions;
 
 pub use commitments::{CheckedCommitments, CommitmentCheck};
 pub(crate) use commitments::{Fault, ReceivedCommitment};
-use quorumsync_ledger::AdmissionView;
-use quorumsync_types::{Update, UpdateDigest};
+use quorumsync_ledger::{AdmissionError, AdmissionView};
+use quorumsync_types::{EraTable, Update, UpdateDigest};
 pub use submissions::{CheckedSubmissions, SubmissionCheck};
 
 use crate::Rejection;
@@ -19,12 +19,17 @@ pub(crate) struct CheckedUpdate {
 }
 
 /// Returns whether the ID of `update` is new, or why no checkpoint would admit the update.
-fn check_admission(update: &Update, admission: &AdmissionView) -> Result<bool, Rejection> {
-    let view = update.view();
+fn check_admission(
+    update: &Update,
+    eras: &EraTable,
+    admission: &AdmissionView,
+) -> Result<bool, Rejection> {
+    let (view, rules_version) = (update.view(), eras.get_current().descriptor.rules_version);
     let payer = view.id.payer;
-    match admission.get_key(payer) {
-        None => Err(Rejection::UnknownPayer { payer }),
-        Some(key) if key != *view.signer => Err(Rejection::WrongKey { payer }),
-        Some(_) => Ok(!admission.is_admitted(&view.id)),
-    }
+    admission.check_update(&view, rules_version).map_err(|error| match error {
+        AdmissionError::UnknownPayer => Rejection::UnknownPayer { payer },
+        AdmissionError::WrongKey => Rejection::WrongKey { payer },
+        AdmissionError::RetiredKey => Rejection::RetiredKey { payer },
+        AdmissionError::Rotation(error) => Rejection::InvalidRotation(error),
+    })
 }

@@ -14,7 +14,7 @@ const ISOLATED_BATCH_SIZE: usize = 8;
 pub struct SubmissionCheck {
     pub(crate) reservation: Reservation,
     /// Whether the check began before a restart had rebuilt the signed checkpoints. It may then
-    /// lack an account for which a client has a receipt.
+    /// lack an account or a key for which a client has a receipt.
     pub(crate) is_stale: bool,
     pub(crate) updates: Vec<(ResultSlot, UpdateDigest, Update)>,
 }
@@ -42,9 +42,11 @@ impl SubmissionCheck {
             },
         ));
         let verdicts = updates.into_iter().enumerate().map(|(index, (slot, digest, update))| {
-            let is_new = match check_admission(&update, admission) {
+            let is_new = match check_admission(&update, eras, admission) {
                 _ if invalid_indexes.contains(&index) => Err(Rejection::InvalidSignature),
-                Err(Rejection::UnknownPayer { .. }) if is_stale => Err(Rejection::Unavailable),
+                Err(Rejection::UnknownPayer { .. } | Rejection::WrongKey { .. }) if is_stale => {
+                    Err(Rejection::Unavailable)
+                }
                 is_new => is_new,
             };
             let to_checked = || CheckedUpdate { digest, update };

@@ -57,7 +57,7 @@ impl Checkpoints {
             self.activity = BuilderActivity::Replaying;
             context.push_action(Action::Execute(Job::Replay));
         } else if !replica.log.writes.is_backlogged(&context.limits)
-            && let Some(job) = create_build_job(replica)
+            && let Some(job) = create_build_job(context, replica)
         {
             self.activity = BuilderActivity::Building;
             replica.log.append_cut_unless_voted(&job.cut);
@@ -271,11 +271,12 @@ impl Checkpoints {
     }
 }
 
-fn create_build_job(replica: &Replica) -> Option<BuildJob> {
+fn create_build_job(context: &Context, replica: &Replica) -> Option<BuildJob> {
     let cut = replica.chain.get_finalized(replica.heights.built_through.next())?.clone();
     let batches =
         cut.entries.iter().map(|entry| Some(replica.pool.get(&entry.digest)?.batch.clone()));
-    Some(BuildJob { batches: batches.collect::<Option<_>>()?, cut })
+    let rules_version = context.eras.get_era(cut.get_era())?.descriptor.rules_version;
+    Some(BuildJob { batches: batches.collect::<Option<_>>()?, rules_version, cut })
 }
 
 /// Whether new signatures agree with the uncertified ones of an earlier process. If the log has

@@ -11,8 +11,8 @@ use quorumsync_ledger::LedgerState;
 use quorumsync_node::files::{create_balance_loader, read_accounts};
 use quorumsync_storage::{OfflineStore, Payload, file_system::ReadOnlyFileSystem};
 use quorumsync_types::{
-    CheckpointHeader, CheckpointNumber, Chunk, EraTable, Genesis, GenesisAccounts, Manifest,
-    ManifestWindow, Snapshot, VerifiedChunk,
+    CheckpointHeader, CheckpointNumber, Chunk, EraTable, Genesis, GenesisAccounts, KeyColumns,
+    Manifest, ManifestWindow, Snapshot, VerifiedChunk,
 };
 
 /// A ledger's history, which is trusted for nothing.
@@ -45,10 +45,8 @@ pub trait History: Sync {
         snapshot: Option<Snapshot>,
     ) -> Result<(CheckpointHeader, LedgerState)> {
         let (header, balances, keys) = match snapshot {
-            Some(snapshot) => {
-                (*snapshot.header(), snapshot.to_balances(), snapshot.to_opened_keys())
-            }
-            None => (genesis.to_header(), self.read_accounts()?.balances, Vec::new()),
+            Some(snapshot) => (*snapshot.header(), snapshot.to_balances(), snapshot.to_keys()),
+            None => (genesis.to_header(), self.read_accounts()?.balances, KeyColumns::default()),
         };
         Ok((header, LedgerState::from_columns(genesis, &header, balances, keys)?))
     }

@@ -6,8 +6,8 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use quorumsync_ledger::{CheckpointBuilder, RootBatch, list_decoded};
 use quorumsync_storage::StorageError;
 use quorumsync_types::{
-    CheckpointHeader, CheckpointNumber, DecodedUpdates, LedgerId, Manifest, PublicKey, Update,
-    describe_chunks, find_invalid_signatures, pack_chunks,
+    CheckpointHeader, CheckpointNumber, DecodedUpdates, EraTable, LedgerId, Manifest, PublicKey,
+    Update, describe_chunks, find_invalid_signatures, pack_chunks,
 };
 
 use super::{
@@ -45,7 +45,7 @@ pub fn verify_log(
     let result = thread::scope(|scope| {
         for payload in log.scan_checkpoints(scope, [first, last], prepare) {
             let number = builder.get_header().number.next();
-            rebuild_checkpoint(&mut builder, &mut roots, payload?)
+            rebuild_checkpoint(&mut builder, &mut roots, &log.eras, payload?)
                 .with_context(|| describe_damage(number))?;
             if roots.is_full() {
                 check_roots(&builder, &mut roots)?;
@@ -124,6 +124,7 @@ fn verify_payload(checkpoint: Checkpoint, ledger_id: LedgerId) -> Result<Verifie
 fn rebuild_checkpoint(
     builder: &mut CheckpointBuilder,
     roots: &mut RootBatch,
+    eras: &EraTable,
     payload: VerifiedPayload,
 ) -> Result<()> {
     let VerifiedPayload { manifest: certified, chunks, signers } = payload;
@@ -134,12 +135,14 @@ fn rebuild_checkpoint(
         "timestamp_ms {} is not after its parent's {parent_timestamp_ms}",
         expected.timestamp_ms
     );
-    let admissible_count = builder.count_admissible(certified.cut.timestamp_ms, &chunks, &signers);
+    let rules_version = eras.find_era(expected.number).descriptor.rules_version;
+    let admissible_count =
+        builder.count_admissible(certified.cut.timestamp_ms, rules_version, &chunks, &signers);
     let update_count = signers.len();
     ensure!(
         admissible_count == update_count,
         "only {admissible_count} of its {update_count} updates are unique, unexpired and signed \
-         with the payer's key"
+         with the payer's key, and rotate a key only as the rules allow"
     );
     builder.rebuild_checkpoint(&certified, &chunks, roots);
     let actual = *builder.get_header();

@@ -42,6 +42,16 @@ pub enum Command {
         #[arg(long, conflicts_with = "format")]
         proof: bool,
     },
+    /// Print every balance and current key at one checkpoint, as `genesis --accounts` reads them
+    Accounts {
+        #[command(flatten)]
+        source: Source,
+        /// The checkpoint [default: the last one committed]
+        #[arg(long, value_name = "CHECKPOINT")]
+        as_of: Option<CheckpointNumber>,
+        #[arg(long, value_enum, default_value_t, ignore_case = true)]
+        format: Format,
+    },
     /// Print an account's opening balance, updates and closing balance for a period, from a mirror
     Statement(statement::Arguments),
     /// Print the updates of a range of checkpoints, in execution order
@@ -73,6 +83,9 @@ impl Command {
                 format.print_header("checkpoint,account,balance")?;
                 print_balances(number, balances, format)
             }),
+            Self::Accounts { source, as_of, format } => {
+                block_in_place(|| export_accounts(&source, as_of, format))
+            }
             Self::Statement(arguments) => arguments.run().await,
             Self::Updates { source, from, through, format } => {
                 block_in_place(|| export_updates(&source, from, through, format))
@@ -117,15 +130,49 @@ fn export_proven_balances(log: &CertifiedLog, replay: Replay, proves_next: bool)
 }
 
 fn print_balances(checkpoint: CheckpointNumber, balances: &[u64], format: Format) -> Result<()> {
-    let encode_block =
-        |(balances, first_account): (&[u64], u64)| {
-            format.encode_rows((first_account..).zip(balances).map(|(account, &balance)| {
-                BalanceRow { checkpoint, account: AccountId(account), balance: Amount(balance) }
-            }))
-        };
+    print_accounts(balances, format, |account, balance| BalanceRow { checkpoint, account, balance })
+}
+
+fn print_accounts<T: Serialize>(
+    balances: &[u64],
+    format: Format,
+    create_row: impl Fn(AccountId, Amount) -> T + Sync,
+) -> Result<()> {
+    let encode_block = |(balances, first_account): (&[u64], u64)| {
+        let entries = (first_account..).zip(balances);
+        format.encode_rows(
+            entries.map(|(index, &balance)| create_row(AccountId(index), Amount(balance))),
+        )
+    };
     let blocks = balances.chunks(BALANCES_PER_BLOCK).zip((0..).step_by(BALANCES_PER_BLOCK));
     thread::scope(|scope| {
         blocks.parallel_map_scoped(scope, encode_block).try_for_each(|block| print_block(block?))
+    })
+}
+
+#[derive(Serialize)]
+struct AccountRow {
+    checkpoint: CheckpointNumber,
+    account: AccountId,
+    balance: Amount,
+    public_key: PublicKey,
+}
+
+fn export_accounts(source: &Source, as_of: Option<CheckpointNumber>, format: Format) -> Result<()> {
+    let (log, checkpoint) = source.open_log(as_of)?;
+    let (replay, mut keys) = (Replay::load(&log, checkpoint)?, log.history.read_accounts()?.keys);
+    replay.confirm_balances()?;
+    let (_, state) = replay.into_state();
+    keys.extend(&state.get_keys().opened);
+    for rotation in &state.get_keys().rotations {
+        keys[rotation.get_account().0 as usize] = rotation.key;
+    }
+    format.print_header("checkpoint,account,balance,public_key")?;
+    print_accounts(state.get_balances(), format, |account, balance| AccountRow {
+        checkpoint,
+        account,
+        balance,
+        public_key: keys[account.0 as usize],
     })
 }
 
@@ -189,6 +236,7 @@ impl UpdateRow {
                 ("transfer", Some(payee), Some(Amount(amount)), None)
             }
             Operation::OpenAccount { key } => ("open_account", None, None, Some(key)),
+            Operation::RotateKey { key } => ("rotate_key", None, None, Some(key)),
         };
         Self {
             checkpoint: header.number,

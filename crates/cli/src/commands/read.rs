@@ -249,6 +249,7 @@ fn describe_entry(HistoryRecord { update, timestamp_ms, balance_after }: &Histor
             format!("{} from {} to {payee}", amount.0, update.payer)
         }
         OperationRecord::OpenAccount { key } => format!("open an account for {key}"),
+        OperationRecord::RotateKey { key } => format!("rotate the key to {key}"),
     };
     let time = Timestamp(*timestamp_ms).to_rfc3339();
     format!("{time} {}: {operation}, {}, balance {}", update.id, update.outcome, balance_after.0)

@@ -31,6 +31,9 @@ pub struct UpdateArguments {
     /// Open an account for this public key instead; the payer must be the registrar
     #[arg(long, value_name = "PUBLIC_KEY", value_parser = parse_public_key)]
     open_account: Option<PublicKey>,
+    /// Replace the payer's key by this public key instead. Whoever lacks its private key loses the account
+    #[arg(long, value_name = "PUBLIC_KEY", value_parser = parse_public_key)]
+    rotate_key: Option<PublicKey>,
     /// Text that is saved with the update
     #[arg(long, default_value = "")]
     memo: String,
@@ -48,10 +51,11 @@ pub struct UpdateArguments {
 
 impl UpdateArguments {
     pub fn sign_update(&self, genesis: &Genesis) -> Result<Update> {
-        let operation = match (self.to, self.amount, self.open_account) {
-            (Some(payee), Some(amount), None) => Operation::Transfer { payee, amount },
-            (None, None, Some(key)) => Operation::OpenAccount { key },
-            _ => bail!("give either --to with --amount, or --open-account"),
+        let operation = match (self.to, self.amount, self.open_account, self.rotate_key) {
+            (Some(payee), Some(amount), None, None) => Operation::Transfer { payee, amount },
+            (None, None, Some(key), None) => Operation::OpenAccount { key },
+            (None, None, None, Some(key)) => Operation::RotateKey { key },
+            _ => bail!("give either --to with --amount, or --open-account, or --rotate-key"),
         };
         let expiry = self.expires_at.map_or(Expiry::After(*self.ttl), Expiry::At);
         let signer = Signer::new(genesis, self.from, read_key(&self.key)?);

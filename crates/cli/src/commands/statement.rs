@@ -110,6 +110,7 @@ impl StatementRow {
         let (kind, payee, amount) = match update.operation {
             OperationRecord::Transfer { payee, amount } => ("transfer", Some(payee), Some(amount)),
             OperationRecord::OpenAccount { .. } => ("open_account", None, None),
+            OperationRecord::RotateKey { .. } => ("rotate_key", None, None),
         };
         Self {
             kind,

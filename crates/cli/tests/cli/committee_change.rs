@@ -149,6 +149,29 @@ impl Operator {
         self.members.push(index);
     }
 
+    /// Starts the rules that allow it, and replaces the key of account 3. Returns the last checkpoint.
+    async fn rotate_account_key(&mut self) -> CheckpointNumber {
+        let old_key = self.processes.layout.ledger().get_account_key(AccountId(3)).clone();
+        files::write_key(&self.directory.join("old.key"), &old_key).unwrap();
+        let new_key = self.run_command("key generate new.key").unwrap();
+        let rotation = format!("submit --key old.key --from 3 --rotate-key {}", new_key.trim());
+        let error = self.run_command(&rotation).unwrap_err();
+        assert!(error.contains("needs rules version 2, but this era has version 1"), "{error}");
+        self.change_era("--rules-version 2", &[]);
+        for name in ["saved", "unsent"] {
+            let arguments =
+                format!("sign --key old.key --from 3 --to 2 --amount 1 --output {name}.json");
+            self.run_command(&arguments).unwrap();
+        }
+        let receipt = self.run_command("submit --signed saved.json").unwrap();
+        self.run_command(&rotation).unwrap();
+        assert_eq!(self.run_command("submit --signed saved.json").unwrap(), receipt);
+        let error = self.run_command("submit --signed unsent.json").unwrap_err();
+        assert!(error.contains("payer 3 has rotated its key"), "{error}");
+        self.run_command("submit --key new.key --from 3 --to 2 --amount 1").unwrap();
+        self.save_transfer(2).await.checkpoint
+    }
+
     /// Submits with a client that has only genesis.
     async fn save_transfer(&self, nonce: u64) -> Receipt {
         let ledger = self.processes.layout.ledger();
@@ -183,16 +206,27 @@ async fn replace_authority_of_release(archive: &str, account_count: u64, is_anch
     operator.start_nodes().await;
     let old_receipt = operator.save_transfer(0).await;
     operator.replace_authority(0, 4);
+    let rotated_at = operator.rotate_account_key().await;
     // The joiner's vote is needed from here on.
     operator.processes.kill_nodes(&[to_node(0), to_node(1)]).await;
     let checkpoint = operator.save_transfer(1).await.checkpoint;
     for mirror in [MIRROR, PRUNED_MIRROR] {
         let eras = operator.read_current(mirror, checkpoint).await;
-        assert_eq!(eras.get_current().number(), EraNumber(2));
+        assert_eq!(eras.get_current().number(), EraNumber(3));
         assert_eq!(old_receipt.proof.verify(&eras).unwrap().0.era, EraNumber::GENESIS);
     }
+    let key = operator.run_command("key public new.key").unwrap();
     operator.forget_eras();
     operator.run_command(&format!("verify ../{MIRROR}/data --through {checkpoint}")).unwrap();
+    let url = &operator.processes.urls[&PRUNED_MIRROR];
+    let accounts =
+        operator.run_command(&format!("export accounts {url} --as-of {rotated_at}")).unwrap();
+    assert!(accounts.lines().nth(4).unwrap().ends_with(key.trim()), "{accounts:.500}");
+    let arguments = format!(
+        "export statement {url} --account 3 --from {} --through {rotated_at}",
+        old_receipt.checkpoint
+    );
+    assert!(operator.run_command(&arguments).unwrap().contains("\nrotate_key,"));
 }
 
 #[tokio::test]

@@ -126,7 +126,7 @@ fn certify_next_checkpoint(processes: &NodeProcesses, source: &StoreReader) -> V
         allowances: vec![Allowance::default(); 5],
         ..Cut::default()
     };
-    ledger.certify_window(vec![builder.build(cut, []).manifest])
+    ledger.certify_window(vec![builder.build(cut, FIRST_RULES_VERSION, []).manifest])
 }
 
 #[test]

@@ -80,13 +80,14 @@ async fn nodes_upgrade_and_roll_back_under_load_and_new_rules_start_at_an_agreed
     replace_binaries(processes, &nodes, None).await;
     replace_binaries(processes, &[&mirrors[..2], &authorities[..3]].concat(), next_release).await;
 
-    let (name, _) = operator.propose_change("--rules-version 2").unwrap();
+    let next_version = MAX_RULES_VERSION + 1;
+    let (name, _) = operator.propose_change(&format!("--rules-version {next_version}")).unwrap();
     (0..3).for_each(|index| drop(operator.approve_change(&name, index).unwrap()));
     let error = operator.run_command(&format!("era submit {name} --timeout 5s")).unwrap_err();
     assert!(error.contains("no new era after 5s") && error.contains("not ready: 3"), "{error}");
     replace_binaries(&mut operator.processes, &authorities[3..], next_release).await;
     let output = operator.run_command(&format!("era submit {name}")).unwrap();
-    assert!(output.contains("rules version: 2"), "{output}");
+    assert!(output.contains(&format!("rules version: {next_version}")), "{output}");
 
     let url = operator.processes.urls[&LATE_MIRROR].clone();
     wait_for_problem(&url, ProblemKind::UpgradeRequired).await;

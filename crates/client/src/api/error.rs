@@ -51,6 +51,7 @@ pub enum ErrorCode {
     /// The authority does not know the payer yet. It may lag.
     UnknownPayer,
     WrongKey,
+    InvalidRotation,
     Expired,
     /// The expiry is too far ahead of the authority's time, which may lag.
     ExpiryTooLate,
@@ -80,6 +81,7 @@ impl ErrorCode {
             | Self::MalformedUpdate
             | Self::InvalidSignature
             | Self::WrongKey
+            | Self::InvalidRotation
             | Self::Expired => 400,
             Self::Unauthorized => 401,
             Self::NotFound => 404,

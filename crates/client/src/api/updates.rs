@@ -28,6 +28,7 @@ pub struct UpdateRecord {
 pub enum OperationRecord {
     Transfer { payee: AccountId, amount: Amount },
     OpenAccount { key: PublicKey },
+    RotateKey { key: PublicKey },
 }
 
 impl UpdateRecord {
@@ -37,6 +38,7 @@ impl UpdateRecord {
                 OperationRecord::Transfer { payee, amount: Amount(amount) }
             }
             Operation::OpenAccount { key } => OperationRecord::OpenAccount { key },
+            Operation::RotateKey { key } => OperationRecord::RotateKey { key },
         };
         Self {
             id: update.id,

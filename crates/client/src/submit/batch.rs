@@ -179,6 +179,10 @@ impl<'a> Batch<'a> {
         match code {
             // Any fewer may all lag or lie. A quorum has an honest signer of every certificate.
             ErrorCode::UnknownPayer => Some(eras.get_committee().quorum()),
+            // A lagging authority may lack a rotation, or the era that allows one.
+            ErrorCode::WrongKey | ErrorCode::InvalidRotation => {
+                Some(authorities.len().min(eras.get_committee().quorum()))
+            }
             // An authority's time may lag, so the client's own clock must agree.
             ErrorCode::ExpiryTooLate => {
                 (id.expires_at_ms > read_unix_ms() + max_ttl_ms).then_some(one_honest_count)

@@ -12,7 +12,7 @@ use quorumsync_storage::{DataDirectory, DiskFileSystem, StoreOptions, StoreWrite
 use quorumsync_types::testing::{INITIAL_BALANCE, LedgerModel, TestLedger};
 use quorumsync_types::{
     AccountId, Allowance, CheckpointNumber, ClockReading, CommitmentDigest, Cut, CutEntry,
-    MIN_UPDATE_BYTES, ManifestWindow, Operation, Outcome, Update, UpdateId,
+    FIRST_RULES_VERSION, MIN_UPDATE_BYTES, ManifestWindow, Operation, Outcome, Update, UpdateId,
 };
 use rand::{Rng, RngExt};
 use rayon::prelude::*;
@@ -143,7 +143,7 @@ fn build_checkpoints(
         if builder.get_header().cumulative_update_count <= early_count {
             expected.early = expected.sample_balances(cut.number, model.get_balances());
         }
-        let checkpoint = builder.build(cut, updates);
+        let checkpoint = builder.build(cut, FIRST_RULES_VERSION, updates);
         let (admitted_count, update_count) = (checkpoint.outcomes.len(), outcomes.len());
         ensure!(
             admitted_count == update_count,

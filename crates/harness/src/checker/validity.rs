@@ -1,9 +1,11 @@
 //! P6: only valid updates are saved, each at most once, and total supply is constant.
 
-use quorumsync_types::{Outcome, compute_outcomes_root};
+use std::collections::BTreeMap;
+
+use quorumsync_types::{Operation, Outcome, compute_outcomes_root};
 
 use super::{Checker, IndexedUpdate};
-use crate::record::{CertifiedCheckpoint, SubmissionKind};
+use crate::record::{CertifiedCheckpoint, SavedUpdate, SubmissionKind};
 
 pub fn validate_saved_updates(checker: &Checker) -> Vec<String> {
     let index = &checker.saved_updates;
@@ -15,6 +17,7 @@ pub fn validate_saved_updates(checker: &Checker) -> Vec<String> {
     (check_final_state(checker).into_iter())
         .chain(checkpoints.flat_map(|(checkpoint, outcomes)| check_execution(checkpoint, outcomes)))
         .chain(repetitions)
+        .chain(check_rotations(checker))
         .chain(updates.filter_map(|(update, origin)| check_update(checker, update, origin)))
         .collect()
 }
@@ -31,6 +34,24 @@ fn list_origins(checker: &Checker) -> Vec<Option<SubmissionKind>> {
         }
     }
     origins
+}
+
+/// After a rotation, only the new key signs for its account.
+fn check_rotations(checker: &Checker) -> Vec<String> {
+    let (mut rotated_keys, mut violations) = (BTreeMap::new(), Vec::new());
+    for CertifiedCheckpoint { header, updates, .. } in &checker.record.history {
+        for SavedUpdate { id, operation, later_signer, .. } in updates {
+            if rotated_keys.get(&id.payer).is_some_and(|key| later_signer.as_deref() != Some(key)) {
+                let number = header.number;
+                violations
+                    .push(format!("checkpoint {number} saves update {id}, whose key was replaced"));
+            }
+            if let Operation::RotateKey { key } = *operation {
+                rotated_keys.insert(id.payer, key);
+            }
+        }
+    }
+    violations
 }
 
 fn check_execution(checkpoint: &CertifiedCheckpoint, outcomes: &[Outcome]) -> Vec<String> {

@@ -97,6 +97,7 @@ fn convert_update(update: &UpdateRecord, balance_after: Option<u64>) -> ListedUp
             Operation::Transfer { payee, amount: amount.0 }
         }
         OperationRecord::OpenAccount { key } => Operation::OpenAccount { key },
+        OperationRecord::RotateKey { key } => Operation::RotateKey { key },
     };
     let inclusion = Inclusion { checkpoint, outcome };
     ListedUpdate { id, digest, payer, operation, inclusion, balance_after }

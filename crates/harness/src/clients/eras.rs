@@ -44,6 +44,7 @@ fn create_change(recorder: &Recorder, entry: &EraEntry, era: EraNumber) -> Appro
         next.stream_byte_rate = next.stream_byte_rate * rate / next.stream_rate;
         next.stream_rate = rate;
     }
+    next.rules_version = entry.rules_version.unwrap_or(next.rules_version);
     let mut change = TestLedger::create_change(next, read_unix_ms());
     change.required_ready_count = entry.ready_count.unwrap_or(change.required_ready_count);
     ledger.approve_change(change)

@@ -137,13 +137,15 @@ fn count_signers(reply: &CheckpointReply, recorder: &Recorder) -> (EraNumber, us
 
 fn decode_update(recorder: &Recorder, view: &UpdateView) -> SavedUpdate {
     let ledger = &recorder.ledger;
+    let has_genesis_key = *view.signer == ledger.get_account_key(view.id.payer).public_key();
     SavedUpdate {
+        later_signer: (!has_genesis_key).then(|| Box::new(*view.signer)),
         id: view.id,
         digest: view.compute_digest(),
         operation: view.operation,
         is_valid_flood: (recorder.scenario.load.accounts..ledger.genesis.account_count)
             .contains(&view.id.payer.0)
-            && *view.signer == ledger.get_account_key(view.id.payer).public_key()
+            && has_genesis_key
             && view.to_signature_check(ledger.eras.ledger_id()).verify().is_ok(),
     }
 }

@@ -15,6 +15,7 @@ mod progress;
 mod queries;
 mod recorder;
 mod recovery;
+mod rotations;
 mod status_summary;
 mod visibility;
 pub mod workload;
@@ -77,6 +78,7 @@ pub async fn record_run(
 async fn run_traffic(recorder: &Arc<Recorder>, share: LoadShare) {
     let mut traffic = JoinSet::new();
     traffic.spawn(run_load(recorder.clone(), share));
+    traffic.spawn(rotations::rotate_keys(recorder.clone()));
     traffic.spawn(account_history::run_history_reads(recorder.clone()));
     let scenario = &recorder.scenario;
     let gives_stale_answers = |&node: &NodeId| {

@@ -14,7 +14,7 @@ use std::path::PathBuf;
 pub use quorumsync_client::api::Consistency;
 use quorumsync_types::{
     Bottleneck, CheckpointHeader, CheckpointNumber, CutEntry, EraDescriptor, EraNumber, NodeId,
-    Operation, Outcome, UpdateDigest, UpdateId,
+    Operation, Outcome, PublicKey, UpdateDigest, UpdateId,
 };
 use segvec::SegVec;
 use serde::{Deserialize, Serialize};
@@ -233,7 +233,7 @@ pub struct CertifiedCheckpoint {
     pub update_byte_count: usize,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct SavedUpdate {
     pub id: UpdateId,
     pub digest: UpdateDigest,
@@ -241,6 +241,8 @@ pub struct SavedUpdate {
     /// Whether the payer is reserved for `flood_updates` and has signed the update. Any other
     /// update is valid only if it equals a valid submission.
     pub is_valid_flood: bool,
+    /// `None` stands for the payer's key in genesis.
+    pub later_signer: Option<Box<PublicKey>>,
 }
 
 /// A proof that an honest node holds.

@@ -16,6 +16,8 @@ pub struct EraEntry {
     /// The members that must be ready; by default all.
     pub ready_count: Option<u16>,
     pub stream_rate: Option<u32>,
+    /// From version 2 on, one account rotates its key about once a second.
+    pub rules_version: Option<u16>,
 }
 
 /// n - f. The checker must not take it from the product that it checks.

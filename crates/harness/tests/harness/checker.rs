@@ -341,8 +341,9 @@ fn p5_catches_offender_without_proof() {
 
 #[test]
 fn p6_catches_duplicate() {
-    let fixture =
-        Fixture::with_updates("", |checkpoints| checkpoints[5].insert(0, checkpoints[4][0]));
+    let fixture = Fixture::with_updates("", |checkpoints| {
+        checkpoints[5].insert(0, checkpoints[4][0].clone())
+    });
     assert_violation(&fixture, P6, "a second time");
 }
 
@@ -359,6 +360,15 @@ fn p6_catches_invalid_and_forged_updates() {
     fixture.record.submissions.remove(8);
     assert_violation(&fixture, P6, "is invalid: WrongKey");
     assert_violation(&fixture, P6, "its payer never signed");
+}
+
+#[test]
+fn p6_catches_update_of_a_replaced_key() {
+    let fixture = Fixture::with_updates("", |checkpoints| {
+        checkpoints[0][0].operation = Operation::RotateKey { key: Default::default() };
+        checkpoints[5][0].id.payer = checkpoints[0][0].id.payer;
+    });
+    assert_violation(&fixture, P6, "whose key was replaced");
 }
 
 #[test]

@@ -116,7 +116,7 @@ impl Fixture {
             receipt: Some(Receipt { received_s: number as f64, inclusion }),
         });
         let operation = Operation::Transfer { payee: PAYEE, amount: 1 };
-        SavedUpdate { id, digest, operation, is_valid_flood: false }
+        SavedUpdate { id, digest, operation, is_valid_flood: false, later_signer: None }
     }
 
     fn append_checkpoint(

@@ -84,8 +84,11 @@ impl Ledger {
         });
         let allowances = vec![Allowance::default(); if is_legacy { 4 } else { 5 }];
         let timestamp_ms = GENESIS_TIMESTAMP_MS + number.0;
-        let built =
-            builder.build(Cut { number, timestamp_ms, allowances, ..Cut::default() }, updates);
+        let built = builder.build(
+            Cut { number, timestamp_ms, allowances, ..Cut::default() },
+            FIRST_RULES_VERSION,
+            updates,
+        );
         assert_eq!(built.outcomes.len(), operations.len());
         built
     }
@@ -108,7 +111,7 @@ fn hash_without_first_page(column: &[u8], length: usize) -> ChainingValue {
 
 fn compute_legacy_root(ledger: &Ledger, state: &LedgerState) -> Digest {
     let column = bytemuck::cast_slice(state.get_balances());
-    let keys = state.get_opened_keys().chunks(1);
+    let keys = state.get_keys().opened.chunks(1);
     compute_state_root(
         Digest(hash_without_first_page(column, column.len())),
         keys.fold(ledger.genesis.keys_digest, extend_keys_digest),
@@ -156,7 +159,7 @@ fn check_history(account_count: u64, steps: &[Step], legacy_count: usize) {
             false => model.compute_state_root(),
         };
         assert_eq!(header.state_root, expected_root, "checkpoint {}", header.number);
-        let (balances, keys) = (state.get_balances().to_vec(), state.get_opened_keys().to_vec());
+        let (balances, keys) = (state.get_balances().to_vec(), state.get_keys().clone());
         let snapshot = LedgerState::from_columns(&ledger.genesis, &header, balances, keys);
         assert_eq!(snapshot.is_err(), has_legacy_root);
 

@@ -4,10 +4,11 @@ mod admission;
 mod execution;
 mod growth;
 mod roots;
+mod rotation;
 
 use quorumsync_ledger::{BuiltCheckpoint, CheckpointBuilder};
 use quorumsync_types::{
-    AccountId, Cut, Operation, Update, UpdateId,
+    AccountId, Cut, MAX_RULES_VERSION, Operation, Update, UpdateId,
     testing::{GENESIS_TIMESTAMP_MS, TestLedger},
 };
 
@@ -15,6 +16,7 @@ use quorumsync_types::{
 struct Fixture {
     ledger: TestLedger,
     builder: CheckpointBuilder,
+    rules_version: u16,
 }
 
 impl Fixture {
@@ -22,7 +24,7 @@ impl Fixture {
         let ledger = TestLedger::new(1, 4, account_count);
         let builder =
             CheckpointBuilder::from_genesis(&ledger.genesis, ledger.create_accounts()).unwrap();
-        Self { ledger, builder }
+        Self { ledger, builder, rules_version: MAX_RULES_VERSION }
     }
 
     fn sign_transfer(&self, id: UpdateId, payee: u64, amount: u64) -> Update {
@@ -31,7 +33,7 @@ impl Fixture {
 
     fn build_at(&mut self, elapsed_ms: u64, updates: &[Update]) -> BuiltCheckpoint {
         let cut = Cut { timestamp_ms: GENESIS_TIMESTAMP_MS + elapsed_ms, ..Cut::default() };
-        self.builder.build(cut, updates.to_vec())
+        self.builder.build(cut, self.rules_version, updates.to_vec())
     }
 }
 

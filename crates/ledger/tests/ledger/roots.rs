@@ -112,7 +112,7 @@ fn a_large_state_matches_a_flat_hash_and_its_copies() {
         let balances = Vec::from_iter((0..account_count).map(|index| index ^ account_count));
         let state_root = compute_state_root(compute_balances_root(&balances), genesis.keys_digest);
         let header = CheckpointHeader { state_root, ..genesis.to_header() };
-        LedgerState::from_columns(&genesis, &header, balances, Vec::new()).unwrap()
+        LedgerState::from_columns(&genesis, &header, balances, Default::default()).unwrap()
     });
     let mut copy = older.clone();
     assert!(copy.get_balances() == older.get_balances());

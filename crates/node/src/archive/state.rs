@@ -5,7 +5,8 @@
 use quorumsync_archive::{compute_replay_cost, compute_snapshot_interval};
 use quorumsync_storage::{Balances, PastState};
 use quorumsync_types::{
-    AccountId, CheckpointHeader, CheckpointNumber, Genesis, Operation, Outcome, PublicKey,
+    AccountId, CheckpointHeader, CheckpointNumber, Genesis, KeyColumns, KeyRotation, Operation,
+    Outcome,
 };
 
 use super::{History, HistoryError, HistoryResult, history::list_updates};
@@ -19,7 +20,7 @@ const MAX_SNAPSHOT_INTERVAL_COUNT: u64 = 4;
 pub(crate) struct ArchivedState {
     header: CheckpointHeader,
     balances: Vec<u64>,
-    opened_keys: Vec<PublicKey>,
+    keys: KeyColumns,
 }
 
 /// What the applied updates of one checkpoint did.
@@ -27,7 +28,7 @@ pub(crate) struct ArchivedState {
 struct Changes {
     /// The indexes of the payer and the payee, and the amount.
     transfers: Vec<(usize, usize, u64)>,
-    opened_keys: Vec<PublicKey>,
+    keys: KeyColumns,
 }
 
 impl ArchivedState {
@@ -48,8 +49,8 @@ impl ArchivedState {
         match history.read_nearest_snapshot(&header, own_cost.unwrap_or(max_cost))? {
             Some(snapshot) => {
                 *slot = None;
-                let (balances, opened_keys) = (snapshot.to_balances(), snapshot.to_opened_keys());
-                *slot = Some(Self { header: *snapshot.header(), balances, opened_keys });
+                let (balances, keys) = (snapshot.to_balances(), snapshot.to_keys());
+                *slot = Some(Self { header: *snapshot.header(), balances, keys });
             }
             None if own_cost.is_none() => return Err(HistoryError::NoSnapshot(target)),
             None => {}
@@ -79,16 +80,18 @@ impl ArchivedState {
         } else {
             number - count
         }))?;
-        for Changes { transfers, opened_keys } in steps {
+        for Changes { transfers, keys: KeyColumns { opened, rotations } } in steps {
             if is_forward {
-                self.balances.resize(self.balances.len() + opened_keys.len(), 0);
-                self.opened_keys.extend(opened_keys);
+                self.balances.resize(self.balances.len() + opened.len(), 0);
+                self.keys.opened.extend(opened);
+                self.keys.rotations.extend(rotations);
                 self.apply_transfers(transfers.into_iter());
             } else {
                 let reverse = |(payer, payee, amount)| (payee, payer, amount);
                 self.apply_transfers(transfers.into_iter().rev().map(reverse));
-                self.balances.truncate(self.balances.len() - opened_keys.len());
-                self.opened_keys.truncate(self.opened_keys.len() - opened_keys.len());
+                self.balances.truncate(self.balances.len() - opened.len());
+                self.keys.opened.truncate(self.keys.opened.len() - opened.len());
+                self.keys.rotations.truncate(self.keys.rotations.len() - rotations.len());
             }
         }
         Ok(())
@@ -110,8 +113,8 @@ impl ArchivedState {
     /// Copies and hashes the whole state.
     pub fn to_past_state(&self, history: &History, genesis: &Genesis) -> HistoryResult<PastState> {
         let checkpoint = history.prove_checkpoint(self.header.number)?;
-        let (balances, opened_keys) = (self.balances.clone(), self.opened_keys.clone());
-        Ok(PastState::from_columns(genesis, checkpoint, balances, opened_keys)?)
+        let (balances, keys) = (self.balances.clone(), self.keys.clone());
+        Ok(PastState::from_columns(genesis, checkpoint, balances, keys)?)
     }
 }
 
@@ -122,7 +125,10 @@ fn read_changes(history: &History, number: CheckpointNumber) -> HistoryResult<Ch
             Operation::Transfer { payee, amount } => {
                 changes.transfers.push((update.id.payer.0 as usize, payee.0 as usize, amount));
             }
-            Operation::OpenAccount { key } => changes.opened_keys.push(key),
+            Operation::OpenAccount { key } => changes.keys.opened.push(key),
+            Operation::RotateKey { key } => {
+                changes.keys.rotations.push(KeyRotation::new(update.id.payer, key))
+            }
         }
     }
     Ok(changes)

@@ -88,7 +88,7 @@ mod tests {
 
     use quorumsync_ledger::CheckpointBuilder;
     use quorumsync_storage::MemoryFileSystem;
-    use quorumsync_types::{AccountId, Cut, Operation, testing::TestLedger};
+    use quorumsync_types::{AccountId, Cut, FIRST_RULES_VERSION, Operation, testing::TestLedger};
 
     use super::*;
 
@@ -106,7 +106,10 @@ mod tests {
         let updates = ids.clone().map(|id| ledger.sign_update(id, operation, b""));
         let mut builder =
             CheckpointBuilder::from_genesis(&ledger.genesis, ledger.create_accounts()).unwrap();
-        (builder.build(Cut { timestamp_ms, ..Cut::default() }, updates), ids.collect())
+        (
+            builder.build(Cut { timestamp_ms, ..Cut::default() }, FIRST_RULES_VERSION, updates),
+            ids.collect(),
+        )
     }
 
     #[test]

@@ -62,7 +62,7 @@ fn create_completion(store: &StoreReader, cuts: Vec<Arc<Cut>>) -> Completion {
 mod tests {
     use quorumsync_ledger::testing::TestChain;
     use quorumsync_storage::{DataDirectory, MemoryFileSystem, StoreOptions, open_store};
-    use quorumsync_types::testing::TestLedger;
+    use quorumsync_types::{FIRST_RULES_VERSION, testing::TestLedger};
 
     use super::*;
 
@@ -88,7 +88,7 @@ mod tests {
         for (offset_ms, has_diverged) in [(10, false), (11, true)] {
             let mut builder =
                 CheckpointBuilder::from_genesis(&ledger.genesis, ledger.create_accounts()).unwrap();
-            builder.build(create_cut(1, offset_ms), []);
+            builder.build(create_cut(1, offset_ms), FIRST_RULES_VERSION, []);
             let completion = advance_builder(&store, &mut builder).unwrap();
             let is_fork = matches!(completion, Completion::ReplayDiverged(CheckpointNumber(1)));
             assert_eq!(is_fork, has_diverged);

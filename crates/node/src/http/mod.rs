@@ -111,6 +111,7 @@ pub(crate) fn create_router(
             .routes(routes!(states::get_state_offer))
             .routes(routes!(states::get_balance_part))
             .routes(routes!(states::get_key_part))
+            .routes(routes!(states::get_rotation_part))
             .routes(routes!(stream::stream_checkpoints))
             .routes(routes!(updates::get_update)),
     };

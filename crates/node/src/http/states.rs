@@ -55,6 +55,21 @@ pub(super) async fn get_key_part(
     read_state(&caller, number, move |state| state.encode_part(part)).await
 }
 
+/// Read 6,553 consecutive key rotations.
+#[utoipa::path(
+    get,
+    path = "/v1/checkpoints/{number}/state/rotations/{index}",
+    params(PartPath),
+    responses(BinaryReplies)
+)]
+pub(super) async fn get_rotation_part(
+    caller: Caller,
+    Path(PartPath { number, index }): Path<PartPath>,
+) -> HttpResult<Bytes> {
+    let part = SnapshotPart::Rotations(index);
+    read_state(&caller, number, move |state| state.encode_part(part)).await
+}
+
 async fn read_state(
     caller: &Caller,
     number: CheckpointNumber,

@@ -223,7 +223,10 @@ fn convert_rejection(rejection: &Rejection) -> ApiError {
         Rejection::Malformed(_) => (ErrorCode::MalformedUpdate, Some("updates")),
         Rejection::InvalidSignature => (ErrorCode::InvalidSignature, Some("signature")),
         Rejection::UnknownPayer { .. } => (ErrorCode::UnknownPayer, Some("payer")),
-        Rejection::WrongKey { .. } => (ErrorCode::WrongKey, Some("signer")),
+        Rejection::WrongKey { .. } | Rejection::RetiredKey { .. } => {
+            (ErrorCode::WrongKey, Some("signer"))
+        }
+        Rejection::InvalidRotation(_) => (ErrorCode::InvalidRotation, Some("operation")),
         Rejection::Expired { .. } => (ErrorCode::Expired, Some("expires_at_ms")),
         Rejection::ExpiryTooLate { .. } => (ErrorCode::ExpiryTooLate, Some("expires_at_ms")),
         Rejection::RateLimited => (ErrorCode::RateLimited, None),

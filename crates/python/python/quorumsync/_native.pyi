@@ -63,6 +63,14 @@ class Signer:
         ttl_s: float | None = None,
         expires_at: datetime | int | None = None,
     ) -> SignedUpdate: ...
+    def sign_key_rotation(
+        self,
+        public_key: str,
+        *,
+        memo: bytes | str | None = None,
+        ttl_s: float | None = None,
+        expires_at: datetime | int | None = None,
+    ) -> SignedUpdate: ...
     def sign_opening(
         self,
         public_key: str,

@@ -25,13 +25,14 @@ class Receipt:
 
 @dataclass(frozen=True, slots=True)
 class Update:
-    """A saved transfer, which has `payee` and `amount`, or an account opening, which has `key`."""
+    """A saved update. A transfer has `payee` and `amount`, and the other operations have `key`."""
 
     id: str
     digest: str
     checkpoint: int
     outcome: Outcome
     payer: int
+    operation: Literal["transfer", "open_account", "rotate_key"]
     payee: int | None
     amount: int | None
     key: str | None

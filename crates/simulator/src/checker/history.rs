@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use quorumsync_types::{
-    CheckpointHeader, CheckpointNumber, CutDigest, LedgerId, Manifest, Parameters, Round, UpdateId,
-    VerifiedChunk, VerifiedWindow, testing::TestLedger,
+    AccountId, CheckpointHeader, CheckpointNumber, CutDigest, LedgerId, Manifest, Parameters,
+    Round, UpdateId, VerifiedChunk, VerifiedWindow, testing::TestLedger,
 };
 
 use super::{eras::EraChecker, fairness::FairnessChecker, validity::ValidityChecker};
@@ -98,6 +98,10 @@ impl History {
 
     pub fn is_saved(&self, id: UpdateId) -> bool {
         self.validity.is_saved(id)
+    }
+
+    pub fn count_rotations(&self, account: AccountId) -> u64 {
+        self.validity.count_rotations(account)
     }
 
     pub fn add_window(

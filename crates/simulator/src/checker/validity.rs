@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use quorumsync_types::{
-    CheckpointHeader, Operation, Outcome, PublicKey, UpdateId, UpdateView, compute_outcomes_root,
+    AccountId, CheckpointHeader, Operation, Outcome, PublicKey, UpdateId, UpdateView,
+    compute_outcomes_root,
     testing::{LedgerModel, TestLedger},
 };
 
@@ -14,7 +15,8 @@ pub(super) struct ValidityChecker {
     ledger: TestLedger,
     max_ttl_ms: u64,
     model: LedgerModel,
-    keys: Vec<PublicKey>,
+    /// By account, each key that it has had, the current one last.
+    keys: Vec<Vec<PublicKey>>,
     saved_ids: BTreeSet<UpdateId>,
 }
 
@@ -24,13 +26,17 @@ impl ValidityChecker {
             ledger: ledger.clone(),
             max_ttl_ms,
             model: LedgerModel::new(&ledger.genesis),
-            keys: ledger.create_accounts().keys,
+            keys: ledger.create_accounts().keys.into_iter().map(|key| vec![key]).collect(),
             saved_ids: BTreeSet::new(),
         }
     }
 
     pub fn is_saved(&self, id: UpdateId) -> bool {
         self.saved_ids.contains(&id)
+    }
+
+    pub fn count_rotations(&self, account: AccountId) -> u64 {
+        self.keys[account.0 as usize].len() as u64 - 1
     }
 
     /// Returns the balances after the checkpoint.
@@ -45,7 +51,7 @@ impl ValidityChecker {
                 property: Property::Validity,
                 detail: format!("a saved update is malformed: {error}"),
             })?;
-            self.check_admission(&update, header.timestamp_ms)?;
+            self.check_admission(&update, header)?;
             outcomes.push(self.execute_update(&update));
         }
         ensure!(
@@ -58,9 +64,19 @@ impl ValidityChecker {
         Ok(self.model.get_balances().to_vec())
     }
 
-    fn check_admission(&mut self, update: &UpdateView, timestamp_ms: u64) -> Result<(), Violation> {
-        let id = update.id;
-        let is_authentic = self.keys.get(id.payer.0 as usize) == Some(update.signer)
+    fn check_admission(
+        &mut self,
+        update: &UpdateView,
+        header: &CheckpointHeader,
+    ) -> Result<(), Violation> {
+        let (id, timestamp_ms) = (update.id, header.timestamp_ms);
+        let keys = self.keys.get(id.payer.0 as usize).map_or(&[][..], Vec::as_slice);
+        if let Operation::RotateKey { key } = update.operation {
+            let era = self.ledger.eras.get_era(header.era);
+            let is_allowed = era.is_some_and(|era| era.descriptor.rules_version >= 2);
+            ensure!(Validity, is_allowed && !keys.contains(&key), "rotation {id} is not allowed");
+        }
+        let is_authentic = keys.last() == Some(update.signer)
             && update.to_signature_check(self.ledger.eras.ledger_id()).verify().is_ok();
         ensure!(Validity, is_authentic, "update {id} is not signed by its payer");
         let valid_expiries = timestamp_ms + 1..=timestamp_ms + self.max_ttl_ms;
@@ -75,8 +91,10 @@ impl ValidityChecker {
 
     fn execute_update(&mut self, update: &UpdateView) -> Outcome {
         let outcome = self.model.execute_operation(update.id.payer, update.operation);
-        if let (Operation::OpenAccount { key }, Outcome::Applied) = (update.operation, outcome) {
-            self.keys.push(key);
+        match (update.operation, outcome) {
+            (Operation::OpenAccount { key }, Outcome::Applied) => self.keys.push(vec![key]),
+            (Operation::RotateKey { key }, _) => self.keys[update.id.payer.0 as usize].push(key),
+            _ => {}
         }
         outcome
     }

@@ -37,7 +37,7 @@ impl Snapshots {
             .collect();
         let interval_bytes = (LOG_TO_SNAPSHOT_RATIO * plan.account_count * size_of::<u64>() as u64)
             .next_multiple_of(StoreOptions::default().run_byte_count);
-        let digests = SnapshotDigests { balance_parts, keys_digest: genesis.keys_digest };
+        let digests = SnapshotDigests { balance_parts, ..SnapshotDigests::new(genesis) };
         Self { column, digests, interval_bytes, checkpoints: Vec::new() }
     }
 

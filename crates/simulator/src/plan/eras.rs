@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use quorumsync_storage::Fault;
-use quorumsync_types::AuthorityIndex;
+use quorumsync_types::{AuthorityIndex, FIRST_RULES_VERSION, ROTATION_RULES_VERSION};
 use rand::{RngExt, SeedableRng, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
 
@@ -21,6 +21,8 @@ pub struct EraPlan {
     pub members: Vec<u16>,
     pub standbys: Vec<u16>,
     pub stream_rate: u64,
+    /// From version 2 on, clients rotate keys.
+    pub rules_version: u16,
     /// By the time since the first proposal of the closing cut.
     pub handover_faults: Vec<(Duration, FaultAction)>,
 }
@@ -47,7 +49,19 @@ impl Plan {
             Vec::from_iter((0..era_count).map(|_| heal_time.mul_f64(generator.rng.random())));
         start_times.sort();
         start_times.into_iter().for_each(|start_time| generator.add_era(start_time));
+        let first_rotating_index = generator.rng.random_range(0..=era_count);
+        for era in &mut generator.plan.eras[first_rotating_index..] {
+            era.rules_version = ROTATION_RULES_VERSION;
+        }
         generator.plan
+    }
+
+    /// Tells whether `host` stays down after healing.
+    pub(crate) fn is_lost(&self, host: HostIndex) -> bool {
+        self.faults.iter().any(|fault| {
+            matches!(*fault, (time, FaultAction::Host(index, HostAction::Kill))
+                if (time, index) == (self.heal_time, host))
+        })
     }
 }
 
@@ -66,14 +80,8 @@ struct EraGenerator {
 impl EraGenerator {
     fn new(rng: ChaCha8Rng, plan: Plan) -> Self {
         let members = BTreeSet::from_iter(0..plan.count_authorities());
-        let is_lost = |host| {
-            plan.faults.iter().any(|fault| {
-                matches!(*fault, (time, FaultAction::Host(index, HostAction::Kill))
-                    if (time, index) == (plan.heal_time, host))
-            })
-        };
         let is_faulty = |&index: &u16| {
-            plan.hosts[usize::from(index)].role != Role::Honest || is_lost(index.into())
+            plan.hosts[usize::from(index)].role != Role::Honest || plan.is_lost(index.into())
         };
         // In a smaller committee, the wrong clocks could be a majority.
         let has_wrong_clocks = plan.faults.iter().any(|(_, action)| {
@@ -127,6 +135,7 @@ impl EraGenerator {
             members: self.members.iter().copied().collect(),
             standbys: standbys.into_iter().collect(),
             stream_rate: self.stream_rate,
+            rules_version: FIRST_RULES_VERSION,
             handover_faults,
         });
     }

@@ -206,6 +206,7 @@ impl FaultGenerator {
         self.unreliable_clocks.extend(&authorities[..authority_count / 2]);
         let mut max_recovering_count = 0;
         for &host in &authorities[..(authority_count - 1) / 3] {
+            let earlier_count = max_recovering_count;
             match self.rng.random_range(0..13) {
                 0..4 => self.plan.hosts[host].role = Role::Byzantine,
                 4..6 => _ = self.plan.add_twin(host),
@@ -224,6 +225,8 @@ impl FaultGenerator {
             // A faulty authority may help to finalize a cut, and then leave with the data.
             if self.rng.random_bool(0.25) {
                 self.lost_hosts.push(host);
+                // It keeps this one of the f faults to the end, so no other authority may use that.
+                max_recovering_count = earlier_count;
             }
         }
         self.plan.max_recovering_count = Some(max_recovering_count);

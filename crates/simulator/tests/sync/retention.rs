@@ -239,7 +239,7 @@ fn snapshot_offer_of_genesis_is_ignored() {
         },
         digests: SnapshotDigests {
             balance_parts: vec![ledger.genesis.balances_root.0],
-            keys_digest: ledger.genesis.keys_digest,
+            ..SnapshotDigests::new(&ledger.genesis)
         },
     };
     cluster.get_replica(NEW).starts_from_snapshot = true;

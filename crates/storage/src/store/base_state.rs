@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 
 use quorumsync_ledger::{LedgerState, list_decoded, revert_transfers};
 use quorumsync_types::{
-    CheckpointHeader, CheckpointNumber, Genesis, Outcome, PublicKey, compute_outcomes_root,
+    CheckpointHeader, CheckpointNumber, Genesis, KeyColumns, Outcome, compute_outcomes_root,
 };
 
 use super::{
@@ -27,11 +27,11 @@ use crate::error::{Result, ignore_disk_full, skip_unavailable};
 /// The most checkpoints whose outcomes are requested at once.
 const MAX_AWAITED_CHECKPOINTS: usize = 64;
 
-/// The state at checkpoint `number`, followed by the accounts that were opened later.
+/// The state at checkpoint `number`, followed by the accounts and keys that were added later.
 pub(super) struct RevertedState {
     number: CheckpointNumber,
     balances: Vec<u64>,
-    opened_keys: Vec<PublicKey>,
+    keys: KeyColumns,
 }
 
 impl RevertedState {
@@ -39,7 +39,7 @@ impl RevertedState {
         Self {
             number: replay.header.number,
             balances: replay.state.get_balances().to_vec(),
-            opened_keys: replay.state.get_opened_keys().to_vec(),
+            keys: replay.state.get_keys().clone(),
         }
     }
 
@@ -55,10 +55,10 @@ impl RevertedState {
 
     /// Fails unless the state matches `header`; see [`LedgerState::from_legacy_columns`].
     pub(super) fn into_replay(self, genesis: &Genesis, header: CheckpointHeader) -> Result<Replay> {
-        let Self { mut balances, mut opened_keys, .. } = self;
+        let Self { mut balances, keys, .. } = self;
         balances.truncate(header.account_count as usize);
-        opened_keys.truncate((header.account_count - genesis.account_count) as usize);
-        let state = LedgerState::from_legacy_columns(genesis, &header, balances, opened_keys)?;
+        let keys = keys.copy_prefix(genesis, &header);
+        let state = LedgerState::from_legacy_columns(genesis, &header, balances, keys)?;
         Ok(Replay::new(header, state))
     }
 }

@@ -1,11 +1,11 @@
 //! The whole state at an earlier checkpoint, from which its balances are proven.
 
-use std::sync::OnceLock;
+use std::{collections::BTreeMap, sync::OnceLock};
 
 use quorumsync_ledger::LedgerState;
 use quorumsync_types::{
     AccountId, BalanceProof, CheckpointHeader, CheckpointNumber, CheckpointProof, Digest, Genesis,
-    PublicKey, SnapshotDigests, SnapshotOffer, SnapshotPart, extend_keys_digest, hash_balance_part,
+    KeyColumns, KeyDigests, SnapshotDigests, SnapshotOffer, SnapshotPart,
 };
 
 use super::{Balances, StoreReader};
@@ -18,9 +18,9 @@ const BALANCES_PER_COPY: usize = 1 << 18;
 pub struct PastState {
     checkpoint: CheckpointProof,
     state: LedgerState,
-    genesis_keys_digest: Digest,
+    genesis_digests: KeyDigests,
     /// The digests of the snapshot, and the digest that each of its key parts extends.
-    digests: OnceLock<(SnapshotDigests, Vec<Digest>)>,
+    digests: OnceLock<(SnapshotDigests, BTreeMap<SnapshotPart, Digest>)>,
 }
 
 impl PastState {
@@ -29,13 +29,13 @@ impl PastState {
         genesis: &Genesis,
         checkpoint: CheckpointProof,
         balances: Vec<u64>,
-        opened_keys: Vec<PublicKey>,
+        keys: KeyColumns,
     ) -> Result<Self> {
         let header = checkpoint.get_header();
-        let state = LedgerState::from_columns(genesis, header, balances, opened_keys)
+        let state = LedgerState::from_columns(genesis, header, balances, keys)
             .map_err(|_| StorageError::Unavailable { part: "state root", number: header.number })?;
-        let genesis_keys_digest = genesis.keys_digest;
-        Ok(Self { checkpoint, state, genesis_keys_digest, digests: OnceLock::new() })
+        let genesis_digests = KeyDigests::from_genesis(genesis);
+        Ok(Self { checkpoint, state, genesis_digests, digests: OnceLock::new() })
     }
 
     pub fn header(&self) -> &CheckpointHeader {
@@ -55,39 +55,34 @@ impl PastState {
 
     /// Returns `None` if the state has no such `part`.
     pub fn encode_part(&self, part: SnapshotPart) -> Option<Vec<u8>> {
-        let (_, bytes) = self.get_part(part)?;
+        let bytes = self.get_part(part)?;
         Some(match part {
             SnapshotPart::Balances(_) => bytes.to_vec(),
-            SnapshotPart::OpenedKeys(index) => {
-                [&self.get_digests().1[index as usize].0, bytes].concat()
-            }
+            _ => [&self.get_digests().1[&part].0, bytes].concat(),
         })
     }
 
-    /// Returns the bytes of `part` with their offset in its column.
-    fn get_part(&self, part: SnapshotPart) -> Option<(usize, &[u8])> {
-        let column: &[u8] = match part {
-            SnapshotPart::Balances(_) => bytemuck::cast_slice(self.state.get_balances()),
-            SnapshotPart::OpenedKeys(_) => bytemuck::cast_slice(self.state.get_opened_keys()),
-        };
-        part.get_range(column.len()).map(|range| (range.start, &column[range]))
+    fn get_columns(&self) -> [&[u8]; 3] {
+        let KeyColumns { opened, rotations } = self.state.get_keys();
+        let balances = bytemuck::cast_slice(self.state.get_balances());
+        [balances, bytemuck::cast_slice(opened), bytemuck::cast_slice(rotations)]
     }
 
-    fn get_digests(&self) -> &(SnapshotDigests, Vec<Digest>) {
+    fn get_part(&self, part: SnapshotPart) -> Option<&[u8]> {
+        let column = self.get_columns()[part.get_column_index()];
+        part.get_range(column.len()).map(|range| &column[range])
+    }
+
+    fn get_digests(&self) -> &(SnapshotDigests, BTreeMap<SnapshotPart, Digest>) {
         self.digests.get_or_init(|| {
-            let list_parts = |to_part: fn(u32) -> SnapshotPart| {
-                (0..).map_while(move |index| self.get_part(to_part(index)))
-            };
-            let balance_parts = list_parts(SnapshotPart::Balances)
-                .map(|(offset, bytes)| hash_balance_part(self.header(), offset, bytes))
+            let mut digests =
+                SnapshotDigests { balance_parts: Vec::new(), keys: self.genesis_digests };
+            let key_links = SnapshotPart::list_all(self.get_columns().map(<[u8]>::len))
+                .filter_map(|part| {
+                    Some((part, digests.add_part(self.header(), part, self.get_part(part)?)?))
+                })
                 .collect();
-            let (mut keys_digest, mut key_links) = (self.genesis_keys_digest, Vec::new());
-            for (_, bytes) in list_parts(SnapshotPart::OpenedKeys) {
-                key_links.push(keys_digest);
-                keys_digest =
-                    bytemuck::cast_slice(bytes).chunks(1).fold(keys_digest, extend_keys_digest);
-            }
-            (SnapshotDigests { balance_parts, keys_digest }, key_links)
+            (digests, key_links)
         })
     }
 }
@@ -102,18 +97,17 @@ impl StoreReader {
         }
         let checkpoint = self.prove_checkpoint(number)?;
         let (header, shared) = (checkpoint.get_header(), &*self.shared);
-        let opened_count = (header.account_count - shared.genesis.account_count) as usize;
         let file =
             shared.snapshots.find_search_end(number, &self.get_stored_header(), shared.options);
         let snapshot = file.map(|file| shared.snapshots.load_newest(number..=file.header.number));
         let snapshot = snapshot.transpose()?.flatten();
         let snapshot_number = snapshot.as_ref().map(|snapshot| snapshot.header.number);
-        let (mut balances, opened_keys) = match snapshot {
+        let (mut balances, keys) = match snapshot {
             Some(snapshot) => (
                 snapshot.state.get_balances()[..header.account_count as usize].to_vec(),
-                snapshot.state.get_opened_keys()[..opened_count].to_vec(),
+                snapshot.state.get_keys().copy_prefix(&shared.genesis, header),
             ),
-            None => self.copy_latest_columns(header.account_count as usize, opened_count),
+            None => self.copy_latest_columns(header),
         };
 
         // Taken after the copy, so that it covers every change that the copy has seen.
@@ -133,20 +127,20 @@ impl StoreReader {
             let target = run.span.first.previous().max(number);
             shared.run_files.revert_balances(run, target, 0, &mut balances)?;
         }
-        PastState::from_columns(&shared.genesis, checkpoint, balances, opened_keys)
+        PastState::from_columns(&shared.genesis, checkpoint, balances, keys)
     }
 
     /// Returns prefixes of the columns. Their parts may be of different checkpoints.
-    fn copy_latest_columns(
-        &self,
-        account_count: usize,
-        opened_count: usize,
-    ) -> (Vec<u64>, Vec<PublicKey>) {
+    fn copy_latest_columns(&self, header: &CheckpointHeader) -> (Vec<u64>, KeyColumns) {
+        let account_count = header.account_count as usize;
         let mut balances = Vec::with_capacity(account_count);
         while balances.len() < account_count {
             let range = balances.len()..account_count.min(balances.len() + BALANCES_PER_COPY);
             balances.extend_from_slice(&self.shared.published.read().state.get_balances()[range]);
         }
-        (balances, self.shared.published.read().state.get_opened_keys()[..opened_count].to_vec())
+        (
+            balances,
+            self.shared.published.read().state.get_keys().copy_prefix(&self.shared.genesis, header),
+        )
     }
 }

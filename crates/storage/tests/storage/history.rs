@@ -5,8 +5,8 @@ use std::sync::LazyLock;
 use quorumsync_ledger::{BuiltCheckpoint, CheckpointBuilder};
 use quorumsync_storage::{HistoryEntry, SavedUpdate};
 use quorumsync_types::{
-    AccountId, CheckpointNumber, ChunkPosition, Cut, Operation, Outcome, Parameters, Update,
-    UpdateId, VerifiedChunk, VerifiedWindow,
+    AccountId, CheckpointNumber, ChunkPosition, Cut, MAX_RULES_VERSION, Operation, Outcome,
+    Parameters, Update, UpdateId, VerifiedChunk, VerifiedWindow,
     testing::{INITIAL_BALANCE, LedgerModel, TestLedger},
 };
 use rand::{RngExt, SeedableRng};
@@ -63,13 +63,18 @@ pub struct History {
 
 impl History {
     pub fn generate(seed: u64, shape: Shape) -> Self {
+        Self::generate_with_rotations(seed, shape, 0)
+    }
+
+    /// The last `rotating_count` accounts of genesis rotate their keys in every checkpoint.
+    pub fn generate_with_rotations(seed: u64, shape: Shape, rotating_count: u64) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let parameters = Parameters { max_ttl_ms: MAX_TTL_MS, ..Parameters::default() };
         let ledger = TestLedger::with_parameters(seed, 1, shape.account_count, parameters).unwrap();
         let mut builder =
             CheckpointBuilder::from_genesis(&ledger.genesis, ledger.create_accounts()).unwrap();
         let checkpoints: Vec<_> = (0..shape.checkpoint_count)
-            .map(|_| build_checkpoint(&mut random, &ledger, &shape, &mut builder))
+            .map(|_| build_checkpoint(&mut random, &ledger, &shape, rotating_count, &mut builder))
             .collect();
         let windows = checkpoints
             .chunks(shape.window_length)
@@ -153,6 +158,7 @@ fn build_checkpoint(
     random: &mut ChaCha8Rng,
     ledger: &TestLedger,
     shape: &Shape,
+    rotating_count: u64,
     builder: &mut CheckpointBuilder,
 ) -> BuiltCheckpoint {
     let parent = *builder.get_header();
@@ -181,5 +187,17 @@ fn build_checkpoint(
         )
     };
     let cut = Cut { number: parent.number.next(), timestamp_ms, ..Cut::default() };
-    builder.build(cut, (0..update_count).map(generate_update))
+    let sign_rotation = |index| {
+        let id = UpdateId {
+            expires_at_ms: timestamp_ms + MAX_TTL_MS,
+            payer: AccountId(index),
+            nonce: 0,
+        };
+        let [old, new] =
+            [0, 1].map(|offset| ledger.derive_rotated_key(id.payer, parent.number.0 + offset));
+        let operation = Operation::RotateKey { key: new.public_key() };
+        Update::sign(id, operation, b"", &old, ledger.eras.ledger_id()).unwrap()
+    };
+    let rotations = (shape.account_count - rotating_count..shape.account_count).map(sign_rotation);
+    builder.build(cut, MAX_RULES_VERSION, (0..update_count).map(generate_update).chain(rotations))
 }

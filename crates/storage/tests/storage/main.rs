@@ -21,6 +21,7 @@ mod pipeline;
 mod pruning;
 mod repairs;
 mod retention_changes;
+mod rotations;
 mod skipping;
 mod snapshot_downloads;
 mod store;

@@ -135,7 +135,7 @@ fn a_pruned_store_without_an_intact_snapshot_starts_empty() {
 fn a_store_continues_from_a_snapshot_despite_power_loss_at_any_write() {
     let history = History::generate(5, Shape::SMALL);
     let snapshot = download_snapshot(&Node::open_synced(&MemoryFileSystem::new(5), &history));
-    assert!(!snapshot.to_opened_keys().is_empty());
+    assert!(!snapshot.to_keys().opened.is_empty());
     for mutation_index in 0..count_mutations(&history) {
         println!("mutation {mutation_index}");
         let disk = MemoryFileSystem::new(mutation_index);

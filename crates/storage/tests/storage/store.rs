@@ -8,7 +8,8 @@ use quorumsync_storage::{
     UpdateLocation, UpdateLookup,
 };
 use quorumsync_types::{
-    AccountId, CheckpointHeader, CheckpointNumber, ChunkPosition, Digest, ManifestWindow, UpdateId,
+    AccountId, CheckpointHeader, CheckpointNumber, ChunkPosition, Digest, MAX_RULES_VERSION,
+    ManifestWindow, UpdateId,
 };
 
 use crate::{
@@ -186,6 +187,7 @@ fn restored_and_advanced_builders_refuse_saved_updates_and_build_identically() {
             assert_eq!(
                 &builder.build(
                     expected.manifest.cut.clone(),
+                    MAX_RULES_VERSION,
                     with_replays.map(|saved| saved.update.clone())
                 ),
                 expected

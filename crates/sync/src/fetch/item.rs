@@ -102,6 +102,7 @@ pub(crate) fn locate_snapshot_part(number: CheckpointNumber, part: SnapshotPart)
         SnapshotPart::Balances(index) => index,
         // Key parts are verified from last to first, so they are requested in that order.
         SnapshotPart::OpenedKeys(index) => !index | SNAPSHOT_FLAGS.1,
+        SnapshotPart::Rotations(index) => (!index | SNAPSHOT_FLAGS.1) & !(SNAPSHOT_FLAGS.1 >> 1),
     };
     ChunkPosition { checkpoint: CheckpointNumber(number.0 | SNAPSHOT_FLAGS.0), index }
 }

@@ -12,8 +12,10 @@ use crate::{
 
 /// The rules of the era of genesis.
 pub const FIRST_RULES_VERSION: u16 = 1;
+/// The first rules that admit [`crate::Operation::RotateKey`].
+pub const ROTATION_RULES_VERSION: u16 = 2;
 /// The newest rules that this release implements.
-pub const MAX_RULES_VERSION: u16 = 1;
+pub const MAX_RULES_VERSION: u16 = 2;
 /// The old and the new operator key overlap during a rotation.
 pub const MAX_OPERATOR_KEYS: usize = 2;
 pub const MAX_ADDRESS_BYTES: usize = 260;

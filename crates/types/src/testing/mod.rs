@@ -104,6 +104,14 @@ impl TestLedger {
         self.keys.get_account_key(account.0)
     }
 
+    /// Returns the key of `account` after `rotation_count` rotations.
+    pub fn derive_rotated_key(&self, account: AccountId, rotation_count: u64) -> SecretKey {
+        match rotation_count {
+            0 => self.get_account_key(account).clone(),
+            _ => self.keys.derive_key(&format!("rotation {rotation_count}"), account.0),
+        }
+    }
+
     pub fn derive_operator_key(&self) -> SecretKey {
         self.keys.derive_key("operator", 0)
     }

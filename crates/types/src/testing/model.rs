@@ -2,8 +2,8 @@
 
 use super::INITIAL_BALANCE;
 use crate::{
-    AccountId, Digest, Genesis, Operation, Outcome, compute_balances_root, compute_state_root,
-    extend_keys_digest,
+    AccountId, Digest, Domain, Genesis, Operation, Outcome, compute_balances_root,
+    compute_state_root, extend_keys_digest,
 };
 
 /// A naive ledger that shares no execution code with the product's.
@@ -12,13 +12,19 @@ pub struct LedgerModel {
     registrar: AccountId,
     balances: Vec<u64>,
     keys_digest: Digest,
+    rotations_digest: Option<Digest>,
 }
 
 impl LedgerModel {
     /// `genesis` must be that of a [`super::TestLedger`].
     pub fn new(genesis: &Genesis) -> Self {
         let balances = vec![INITIAL_BALANCE; genesis.account_count as usize];
-        Self { registrar: genesis.registrar, balances, keys_digest: genesis.keys_digest }
+        Self {
+            registrar: genesis.registrar,
+            balances,
+            keys_digest: genesis.keys_digest,
+            rotations_digest: None,
+        }
     }
 
     pub fn get_balances(&self) -> &[u64] {
@@ -39,6 +45,10 @@ impl LedgerModel {
                 self.balances.push(0);
                 self.keys_digest = extend_keys_digest(self.keys_digest, &[key]);
             }
+            Operation::RotateKey { key } => {
+                let link = (self.rotations_digest.unwrap_or_default(), payer, key);
+                self.rotations_digest = Some(Digest(Domain::new("rotation").hash_value(&link)));
+            }
             Operation::Transfer { payee, amount } => {
                 if self.get_balance(payee).is_none() {
                     return Outcome::UnknownPayee;
@@ -54,6 +64,9 @@ impl LedgerModel {
     }
 
     pub fn compute_state_root(&self) -> Digest {
-        compute_state_root(compute_balances_root(&self.balances), self.keys_digest)
+        let keys_digest = self.rotations_digest.map_or(self.keys_digest, |rotations_digest| {
+            Digest(Domain::new("rotated-keys").hash_value(&(self.keys_digest, rotations_digest)))
+        });
+        compute_state_root(compute_balances_root(&self.balances), keys_digest)
     }
 }

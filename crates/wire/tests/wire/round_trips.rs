@@ -24,6 +24,7 @@ fn generate_update() -> impl Strategy<Value = Vec<u8>> {
         4 => (generate_integer(), generate_integer())
             .prop_map(|(payee, amount)| Operation::Transfer { payee: AccountId(payee), amount }),
         1 => key().prop_map(|key| Operation::OpenAccount { key }),
+        1 => key().prop_map(|key| Operation::RotateKey { key }),
     ];
     let memo = prop_oneof![
         4 => vec(any::<u8>(), 0..60),

@@ -1,5 +1,5 @@
-//! One snapshot: an envelope with the checkpoint's header, then the balance column, then the keys
-//! opened since genesis. The header's state root is the checksum of both columns. A legacy
+//! One snapshot: an envelope with the checkpoint's header, then the balances, the keys opened since
+//! genesis, and the key rotations. The header's state root is the checksum of these columns. A legacy
 //! root is not, so a second envelope then follows with the complete root that this node computed.
 
 use std::{
@@ -10,8 +10,8 @@ use std::{
 use parking_lot::{Mutex, MutexGuard};
 use quorumsync_ledger::LedgerState;
 use quorumsync_types::{
-    AccountId, CheckpointHeader, Digest, Genesis, PublicKey, SnapshotDigests, SnapshotPart,
-    allocate_column, encoded_len, extend_keys_digest, hash_balance_part,
+    AccountId, CheckpointHeader, Digest, Genesis, KeyColumns, KeyRotation, PublicKey,
+    SnapshotDigests, SnapshotPart, allocate_column, compute_column_lengths, encoded_len,
 };
 
 use crate::{
@@ -30,7 +30,7 @@ pub(crate) struct SnapshotFile {
     /// Held while the file is opened or renamed, so that a read never uses an outdated path.
     location: Mutex<Location>,
     directory: DataDirectory,
-    opened_key_count: usize,
+    column_lengths: [usize; 3],
     /// Computed for the first request, so that neither peers nor clients can force repeated hashing.
     served_scan: Mutex<Option<SnapshotScan>>,
     is_damaged: AtomicBool,
@@ -58,9 +58,7 @@ struct ScannedPart {
 
 impl SnapshotScan {
     pub(crate) fn new(genesis: &Genesis) -> Self {
-        let digests =
-            SnapshotDigests { balance_parts: Vec::new(), keys_digest: genesis.keys_digest };
-        Self { digests, parts: Vec::new() }
+        Self { digests: SnapshotDigests::new(genesis), parts: Vec::new() }
     }
 }
 
@@ -71,12 +69,11 @@ impl SnapshotFile {
         path: String,
         header: CheckpointHeader,
     ) -> Self {
-        let opened_key_count = (header.account_count - genesis.account_count) as usize;
         Self {
             header,
             location: Mutex::new(Location { path, descriptor: None }),
             directory: directory.clone(),
-            opened_key_count,
+            column_lengths: compute_column_lengths(genesis.account_count, &header),
             served_scan: Mutex::default(),
             is_damaged: AtomicBool::new(false),
         }
@@ -112,7 +109,8 @@ impl SnapshotFile {
     pub(super) fn write_state(&self, state: &LedgerState) -> Result<()> {
         self.write_columns(find_complete_root(state), |output| {
             output.append(bytemuck::cast_slice(state.get_balances()))?;
-            output.append(bytemuck::cast_slice(state.get_opened_keys()))
+            output.append(bytemuck::cast_slice(&state.get_keys().opened))?;
+            output.append(bytemuck::cast_slice(&state.get_keys().rotations))
         })
     }
 
@@ -203,24 +201,30 @@ impl SnapshotFile {
     /// Returns `None` unless this node wrote the file at a legacy root, and the trailer is intact.
     fn read_complete_root(&self) -> Result<Option<Digest>> {
         let length = ENVELOPE_OVERHEAD + size_of::<Digest>();
-        let bytes = self.read_range(self.get_column_offsets()[2], length)?.unwrap_or_default();
+        let bytes = self.read_range(self.get_column_offsets()[3], length)?.unwrap_or_default();
         self.directory.decode_envelope(COMPLETE_ROOT_KIND, &self.get_path(), &bytes)
     }
 
     fn load_columns(
         &self,
-        create_state: impl FnOnce(Vec<u64>, Vec<PublicKey>) -> Option<LedgerState>,
+        create_state: impl FnOnce(Vec<u64>, KeyColumns) -> Option<LedgerState>,
     ) -> Result<Option<Replay>> {
         let Some(file) = self.open_readable()? else { return Ok(None) };
         file.adopt_content()?;
         let mut balances = allocate_column::<u64>(self.header.account_count as usize);
-        let mut keys = vec![PublicKey::default(); self.opened_key_count];
-        let [balances_offset, keys_offset, _] = self.get_column_offsets();
-        if !file
-            .read_uncached_into(balances_offset as u64, bytemuck::cast_slice_mut(&mut balances))?
-            || !file.read_uncached_into(keys_offset as u64, bytemuck::cast_slice_mut(&mut keys))?
-        {
-            return Ok(None);
+        let mut keys = KeyColumns {
+            opened: vec![PublicKey::default(); self.column_lengths[1] / size_of::<PublicKey>()],
+            rotations: vec![KeyRotation::default(); self.header.rotation_count as usize],
+        };
+        let columns: [&mut [u8]; 3] = [
+            bytemuck::cast_slice_mut(&mut balances),
+            bytemuck::cast_slice_mut(&mut keys.opened),
+            bytemuck::cast_slice_mut(&mut keys.rotations),
+        ];
+        for (column, offset) in columns.into_iter().zip(self.get_column_offsets()) {
+            if !file.read_uncached_into(offset as u64, column)? {
+                return Ok(None);
+            }
         }
         Ok(create_state(balances, keys).map(|state| Replay::new(self.header, state)))
     }
@@ -242,7 +246,7 @@ impl SnapshotFile {
             return Ok(None);
         };
         match self.read_column(part)? {
-            Some((_, bytes)) if crc32fast::hash(&bytes) == scanned.checksum => {
+            Some(bytes) if crc32fast::hash(&bytes) == scanned.checksum => {
                 Ok(Some([bytemuck::cast_slice(scanned.key_link.as_slice()), &bytes[..]].concat()))
             }
             _ => {
@@ -259,11 +263,10 @@ impl SnapshotFile {
         genesis: &Genesis,
         mut accounts: &[AccountId],
     ) -> Result<Option<BTreeMap<AccountId, u64>>> {
-        let [balances_offset, keys_offset, _] = self.get_column_offsets();
         let get_offset = |account: &AccountId| account.0 as usize * size_of::<u64>();
         let mut balances = BTreeMap::new();
         for part in (0..).map(SnapshotPart::Balances) {
-            let Some(range) = part.get_range(keys_offset - balances_offset) else { break };
+            let Some(range) = part.get_range(self.column_lengths[0]) else { break };
             let part_accounts;
             (part_accounts, accounts) = accounts
                 .split_at(accounts.partition_point(|account| get_offset(account) < range.end));
@@ -306,13 +309,9 @@ impl SnapshotFile {
             return Ok(None);
         }
         let SnapshotScan { digests, parts } = scan;
-        let [balances_offset, keys_offset, _] = self.get_column_offsets();
-        let part = Some(SnapshotPart::Balances(parts.len() as u32))
-            .filter(|part| part.get_range(keys_offset - balances_offset).is_some())
-            .unwrap_or(SnapshotPart::OpenedKeys(
-                (parts.len() - digests.balance_parts.len()) as u32,
-            ));
-        let Some((offset, bytes)) = self.read_column(part)? else {
+        let part = SnapshotPart::list_all(self.column_lengths).nth(parts.len());
+        let bytes = part.map(|part| self.read_column(part)).transpose()?.flatten();
+        let Some((part, bytes)) = part.zip(bytes) else {
             let state_root = self.read_complete_root()?.unwrap_or(self.header.state_root);
             let header = CheckpointHeader { state_root, ..self.header };
             if digests.check_state_root(&header).is_err() || !self.has_intact_envelope()? {
@@ -320,18 +319,7 @@ impl SnapshotFile {
             }
             return Ok(None);
         };
-        let key_link = match part {
-            SnapshotPart::Balances(_) => {
-                digests.balance_parts.push(hash_balance_part(&self.header, offset, &bytes));
-                None
-            }
-            SnapshotPart::OpenedKeys(_) => {
-                let link = digests.keys_digest;
-                digests.keys_digest =
-                    bytemuck::cast_slice(&bytes).chunks(1).fold(link, extend_keys_digest);
-                Some(link)
-            }
-        };
+        let key_link = digests.add_part(&self.header, part, &bytes);
         parts.push(ScannedPart { part, key_link, checksum: crc32fast::hash(&bytes) });
         Ok(Some(bytes.len()))
     }
@@ -345,20 +333,16 @@ impl SnapshotFile {
         self.open_readable()?.map_or(Ok(None), |file| file.read_range(offset as u64, length))
     }
 
-    /// Returns the bytes of `part` with their offset in its column.
-    fn read_column(&self, part: SnapshotPart) -> Result<Option<(usize, Vec<u8>)>> {
-        let ((SnapshotPart::Balances(_), [start, end, _])
-        | (SnapshotPart::OpenedKeys(_), [_, start, end])) = (part, self.get_column_offsets());
-        let Some(range) = part.get_range(end - start) else { return Ok(None) };
-        let bytes = self.read_range(start + range.start, range.len())?;
-        Ok(bytes.map(|bytes| (range.start, bytes)))
+    fn read_column(&self, part: SnapshotPart) -> Result<Option<Vec<u8>>> {
+        let index = part.get_column_index();
+        let Some(range) = part.get_range(self.column_lengths[index]) else { return Ok(None) };
+        self.read_range(self.get_column_offsets()[index] + range.start, range.len())
     }
 
-    /// Returns the file offsets of the balances, the keys and the end.
-    fn get_column_offsets(&self) -> [usize; 3] {
-        let balances_offset = ENVELOPE_OVERHEAD + encoded_len(&self.header);
-        let keys_offset = balances_offset + self.header.account_count as usize * size_of::<u64>();
-        [balances_offset, keys_offset, keys_offset + self.opened_key_count * size_of::<PublicKey>()]
+    /// Returns the file offset of each column, and of their end.
+    fn get_column_offsets(&self) -> [usize; 4] {
+        let start = ENVELOPE_OVERHEAD + encoded_len(&self.header);
+        std::array::from_fn(|index| start + self.column_lengths[..index].iter().sum::<usize>())
     }
 }
 

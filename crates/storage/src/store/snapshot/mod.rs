@@ -21,7 +21,9 @@ pub(super) use editor::{Published, PublishedLock, StoreEditor};
 pub(super) use file::{SnapshotFile, SnapshotScan};
 use parking_lot::Mutex;
 use quorumsync_ledger::LedgerState;
-use quorumsync_types::{CheckpointHeader, CheckpointNumber, Genesis, PublicKey, SnapshotPart};
+use quorumsync_types::{
+    CheckpointHeader, CheckpointNumber, Genesis, KeyColumns, SnapshotPart, compute_column_lengths,
+};
 pub(super) use writer::SnapshotWriter;
 
 use self::downloads::Downloads;
@@ -211,7 +213,7 @@ impl Snapshots {
         let balances = (self.load_genesis_balances)().map_err(StorageError::Genesis)?;
         Ok(Replay::new(
             header,
-            LedgerState::from_columns(&self.genesis, &header, balances, Vec::new())?,
+            LedgerState::from_columns(&self.genesis, &header, balances, KeyColumns::default())?,
         ))
     }
 
@@ -359,6 +361,5 @@ pub(super) fn find_base_number(directory: &DataDirectory, names: &[String]) -> R
 
 /// Returns the size of the columns of a snapshot at `header`.
 pub(super) fn compute_state_bytes(genesis: &Genesis, header: &CheckpointHeader) -> u64 {
-    let opened_count = header.account_count - genesis.account_count;
-    header.account_count * size_of::<u64>() as u64 + opened_count * size_of::<PublicKey>() as u64
+    compute_column_lengths(genesis.account_count, header).iter().sum::<usize>() as u64
 }

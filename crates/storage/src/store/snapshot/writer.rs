@@ -11,7 +11,9 @@ use std::{
 };
 
 use parking_lot::{Mutex, MutexGuard};
-use quorumsync_types::{CheckpointHeader, CheckpointNumber, Digest, PublicKey};
+use quorumsync_types::{
+    CheckpointHeader, CheckpointNumber, Digest, KeyColumns, compute_column_lengths,
+};
 
 use super::{EXTENSION, Published, file::find_complete_root};
 use crate::{
@@ -140,7 +142,20 @@ impl SnapshotWriter {
         let written = snapshots.add_file(header, EXTENSION, |file| {
             file.write_columns(complete_root, |output| {
                 write_balances(shared, &header, output)?;
-                write_opened_keys(shared, &header, output)
+                let [_, opened_bytes, rotation_bytes] =
+                    compute_column_lengths(shared.genesis.account_count, &header);
+                write_keys(
+                    shared,
+                    |keys| bytemuck::cast_slice(&keys.opened),
+                    opened_bytes,
+                    output,
+                )?;
+                write_keys(
+                    shared,
+                    |keys| bytemuck::cast_slice(&keys.rotations),
+                    rotation_bytes,
+                    output,
+                )
             })
         });
         *self.scheduled.lock() = None;
@@ -190,17 +205,16 @@ fn write_balances(
 }
 
 /// Later checkpoints only append keys.
-fn write_opened_keys(
+fn write_keys(
     shared: &Shared,
-    header: &CheckpointHeader,
+    get_column: fn(&KeyColumns) -> &[u8],
+    byte_count: usize,
     output: &mut UncachedWriter<'_>,
 ) -> Result<()> {
-    let key_count = (header.account_count - shared.genesis.account_count) as usize;
-    let part_length = COPY_BYTES / size_of::<PublicKey>();
-    for start in (0..key_count).step_by(part_length) {
-        let range = start..key_count.min(start + part_length);
-        let keys = shared.published.read().state.get_opened_keys()[range].to_vec();
-        output.append(bytemuck::cast_slice(&keys))?;
+    for start in (0..byte_count).step_by(COPY_BYTES) {
+        let range = start..byte_count.min(start + COPY_BYTES);
+        let bytes = get_column(shared.published.read().state.get_keys())[range].to_vec();
+        output.append(&bytes)?;
     }
     Ok(())
 }

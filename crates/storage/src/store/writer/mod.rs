@@ -145,7 +145,7 @@ impl StoreWriter {
         if header.number <= self.executor.get_header().number {
             return Ok(());
         }
-        let (balances, keys) = (snapshot.to_balances(), snapshot.to_opened_keys());
+        let (balances, keys) = (snapshot.to_balances(), snapshot.to_keys());
         let state = LedgerState::from_columns(&reader.shared.genesis, &header, balances, keys)?;
         let replay = Replay::new(header, state);
         if let Some(base) = self.committer.find_retained_base(&header)? {
