@@ -1,16 +1,17 @@
 //! Finds the moment at which a mirror becomes current, more precisely than the scenario's queries.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use quorumsync_types::{AccountId, NodeId};
 use tokio::sync::Notify;
 
-use super::Recorder;
+use super::{Recorder, scale_poll_interval};
 use crate::record::Consistency;
 use crate::scenario::{ProcessState, Scenario};
 
 /// The resolution of the times to current. A mirror that holds a read until it can answer gets fewer.
-const POLL_INTERVAL_S: f64 = 0.05;
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// From each time at which a catch-up may start, and after each `failure` of another query, sends
 /// one `current` read after another until one succeeds. Returns at the end of the load.
@@ -48,6 +49,7 @@ fn list_start_times(scenario: &Scenario, mirror: NodeId) -> Vec<f64> {
 /// Also returns when the schedule stops the mirror, or the load ends.
 async fn poll_until_current(recorder: &Recorder, mirror: NodeId) {
     let (scenario, timeline) = (&recorder.scenario, recorder.timeline);
+    let interval_s = scale_poll_interval(POLL_INTERVAL, &scenario.cluster).as_secs_f64();
     loop {
         let sent_s = timeline.read_time_s();
         let state = (scenario.schedule.iter())
@@ -63,6 +65,6 @@ async fn poll_until_current(recorder: &Recorder, mirror: NodeId) {
         {
             return;
         }
-        timeline.sleep_until(sent_s + POLL_INTERVAL_S).await;
+        timeline.sleep_until(sent_s + interval_s).await;
     }
 }

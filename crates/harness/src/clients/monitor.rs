@@ -8,7 +8,7 @@ use quorumsync_types::NodeId;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
 
-use super::Recorder;
+use super::{Recorder, scale_poll_interval};
 use crate::host::telemetry::{HostTelemetry, TelemetrySource};
 use crate::metrics::Scope;
 use crate::record::{Crash, ResourceSample};
@@ -26,11 +26,12 @@ pub fn spawn_status_pollers(recorder: &Arc<Recorder>, tasks: &mut JoinSet<()>) {
     let (authorities, mirrors): (Vec<NodeId>, _) =
         recorder.scenario.list_honest_nodes().partition(is_authority);
     let authority_interval = AUTHORITY_STATUS_SPACING * authorities.len() as u32;
+    let mirror_interval = scale_poll_interval(MIRROR_STATUS_INTERVAL, &recorder.scenario.cluster);
     let watched_mirrors: Vec<_> = (recorder.scenario.expectations.iter())
         .filter(|expectation| expectation.metric == Metric::ProgressGapMaxMs)
         .flat_map(|expectation| Scope::for_expectation(&recorder.scenario, expectation).mirrors)
         .collect();
-    for (nodes, period) in [(authorities, authority_interval), (mirrors, MIRROR_STATUS_INTERVAL)] {
+    for (nodes, period) in [(authorities, authority_interval), (mirrors, mirror_interval)] {
         for (index, &node) in (0..).zip(&nodes) {
             let period =
                 if watched_mirrors.contains(&node) { PROGRESS_STATUS_INTERVAL } else { period };

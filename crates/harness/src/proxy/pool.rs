@@ -15,6 +15,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
 use quorumsync_node::raise_open_file_limit;
+use quorumsync_types::Lane;
 use rustix::fs::{MemfdFlags, memfd_create};
 use serde::{Deserialize, Serialize};
 use tokio::net::{TcpListener, TcpSocket};
@@ -24,8 +25,8 @@ use super::{Endpoint, ListenerKind, Proxy};
 use crate::host::child::{ChildProcess, create_child_command};
 use crate::scenario::{FaultEvent, Network};
 
-/// For one mirror. About 90 were measured, and more while an overloaded cluster reconnects.
-const MAX_CONNECTIONS_TO_MIRRORS: usize = 160;
+/// For one mirror, in a herd. Each peer takes up to one connection for each lane.
+const MAX_MIRROR_PEER_COUNT: usize = 64;
 
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -37,22 +38,24 @@ pub struct ProxyPlan {
 }
 
 impl ProxyPlan {
-    /// Leaves half of each process's limit for listeners, clients and reconnections.
+    /// Leaves a third of each process's limit for clients and reconnections.
     pub fn estimate_process_count(&self) -> usize {
         let node_count = self.endpoints.len();
         let authority_count =
             self.endpoints.iter().filter(|endpoint| endpoint.node.is_authority()).count();
         let local_endpoints = self.endpoints.iter().filter(|endpoint| endpoint.is_local());
-        let (local_count, mut connection_count) = (local_endpoints.clone().count(), 0);
+        let (local_count, mut peer_count) = (local_endpoints.clone().count(), 0);
         for endpoint in local_endpoints {
-            connection_count += match endpoint.node.is_authority() {
+            peer_count += match endpoint.node.is_authority() {
                 true => node_count,
-                false => node_count.min(authority_count + MAX_CONNECTIONS_TO_MIRRORS),
+                false => node_count.min(authority_count + MAX_MIRROR_PEER_COUNT),
             };
         }
+        let connection_count = Lane::ALL.len() * peer_count;
         // A connection between two local nodes was counted for both.
         let descriptor_count = 2 * connection_count - connection_count * local_count / node_count;
-        descriptor_count.div_ceil(raise_open_file_limit() / 2).max(1)
+        let free_count = raise_open_file_limit().saturating_sub(self.listeners.len());
+        descriptor_count.div_ceil((free_count * 2 / 3).max(1)).max(1)
     }
 
     /// Binds the listeners at once. The future serves them, and completes only with an error.

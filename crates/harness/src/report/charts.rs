@@ -12,8 +12,9 @@ use crate::metrics::{
 use crate::record::ReceivedBytes;
 use crate::scenario::{BYTES_PER_MBIT, is_mirror};
 
-/// Bounds the size of the page, whatever the duration.
+/// These bound the size of the page, whatever the duration and the number of mirrors.
 const MAX_POINTS_PER_SERIES: f64 = 240.0;
+const MAX_POINTS_PER_CHART: f64 = 100_000.0;
 
 /// Points of `(time_s, value)` by the name of their series.
 pub type Series = Vec<(String, Vec<(f64, f64)>)>;
@@ -32,8 +33,9 @@ struct ChartFactory {
 
 pub fn create_charts(checker: &Checker, metrics: &Metrics) -> Vec<Chart> {
     let duration_s = checker.scenario.duration_s;
-    let factory =
-        ChartFactory { duration_s, interval_s: (duration_s / MAX_POINTS_PER_SERIES).ceil() };
+    let mirror_count = f64::from(checker.scenario.cluster.mirrors);
+    let point_count = MAX_POINTS_PER_SERIES.min(MAX_POINTS_PER_CHART / mirror_count);
+    let factory = ChartFactory { duration_s, interval_s: (duration_s / point_count).ceil() };
     let mut charts = vec![factory.create_lag_chart(checker)];
     charts.extend(factory.create_read_charts(metrics, &Scope::for_whole_run(checker.scenario)));
     charts.push(factory.create_visibility_chart(checker));

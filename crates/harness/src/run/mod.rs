@@ -17,7 +17,9 @@ use quorumsync_types::{NodeId, read_unix_ms};
 
 pub use self::arguments::RunArguments;
 use crate::checker::Checker;
-use crate::clients::{LoadShare, Recorder, add_missing_digests, record_run, run_load};
+use crate::clients::{
+    LoadShare, Recorder, add_missing_digests, create_mirror_http_client, record_run, run_load,
+};
 use crate::host::child::find_product_binary;
 use crate::host::telemetry::{TelemetrySource, serve_telemetry};
 use crate::host::{Host, Topology, WorkDirectory, assign_cores};
@@ -152,7 +154,8 @@ impl<'a> Run<'a> {
         let deadline_unix_ms = self
             .fixed_timeline
             .map_or(read_unix_ms() + START_UP_TIMEOUT_MS, |timeline| timeline.start_unix_ms);
-        start_up::wait_until_ready(&nodes, &hosts, deadline_unix_ms).await?;
+        start_up::wait_until_ready(&self.scenario.cluster, &nodes, &hosts, deadline_unix_ms)
+            .await?;
         let timeline = self.fixed_timeline.unwrap_or_else(|| Timeline::new(read_unix_ms()));
         self.host.start_faults(timeline)?;
 
@@ -167,7 +170,9 @@ impl<'a> Run<'a> {
     }
 
     fn create_node_clients(&self, http: &reqwest::Client) -> Result<BTreeMap<NodeId, NodeClient>> {
-        let create_client = |node| {
+        let mirror_http = create_mirror_http_client(&self.scenario.cluster)?;
+        let create_client = |node: NodeId| {
+            let http = if node.is_authority() { http } else { &mirror_http };
             Ok((
                 node,
                 NodeClient::with_http_client(self.topology.get_node_url(node)?, http.clone()),

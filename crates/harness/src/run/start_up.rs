@@ -9,17 +9,20 @@ use quorumsync_client::NodeClient;
 use quorumsync_client::api::Consistency;
 use quorumsync_types::{AccountId, CheckpointNumber, NodeId, read_unix_ms};
 
-use crate::clients::await_reply;
+use crate::clients::{await_reply, scale_poll_interval};
 use crate::host::telemetry::TelemetrySource;
+use crate::scenario::Cluster;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Waits until every authority holds a certified checkpoint and every mirror is current.
 pub async fn wait_until_ready(
+    cluster: &Cluster,
     nodes: &BTreeMap<NodeId, NodeClient>,
     hosts: &[TelemetrySource],
     deadline_unix_ms: u64,
 ) -> Result<()> {
+    let interval = scale_poll_interval(POLL_INTERVAL, cluster);
     let mut pending: BTreeSet<_> = nodes.keys().copied().collect();
     while let Some(first) = pending.first() {
         ensure!(
@@ -31,7 +34,7 @@ pub async fn wait_until_ready(
         let requests = pending
             .iter()
             .map(|&node| async move { (!is_ready(node, &nodes[&node]).await).then_some(node) });
-        let (results, ()) = tokio::join!(join_all(requests), tokio::time::sleep(POLL_INTERVAL));
+        let (results, ()) = tokio::join!(join_all(requests), tokio::time::sleep(interval));
         pending = results.into_iter().flatten().collect();
     }
     Ok(())
