@@ -39,7 +39,7 @@ pub struct FreshnessBatch {
 }
 
 /// The first half of a root. Whoever does not know the root cannot find another with the same tag.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct RootTag(u128);
 
 impl From<NonceDigest> for RootTag {

@@ -76,9 +76,8 @@ impl FreshnessService {
                     self.signer.add_request(now, continuity, peer, root);
                     self.echoes.push(root.into());
                 }
-                for tag in batch.echoes.into_iter().chain(batch.request.map(RootTag::from)) {
-                    self.signer.record_echo(now, continuity, peer, tag);
-                }
+                let tags = batch.echoes.into_iter().chain(batch.request.map(RootTag::from));
+                self.signer.record_echoes(now, continuity, peer, tags);
                 for statement in batch.statements {
                     self.relay.add_statement(context, peer, statement);
                 }

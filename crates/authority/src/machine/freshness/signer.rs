@@ -5,7 +5,7 @@
 //! connections to honest peers are not. Unlike a challenge, an echo takes no round trip of its own.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{HashMap, VecDeque},
     mem,
     time::Duration,
 };
@@ -21,8 +21,8 @@ type Request = (AuthorityIndex, NonceDigest);
 /// The ingress limits on batches and echoes bound its size.
 #[derive(Default)]
 pub(super) struct Signer {
-    /// An echo can arrive before its request.
-    roots: BTreeMap<RootTag, RootState>,
+    /// An echo can arrive before its request. Nothing iterates over it, so its order affects no output.
+    roots: HashMap<RootTag, RootState>,
     /// Ascending.
     expiry_times: VecDeque<(Duration, RootTag)>,
     confirmed_requests: Vec<Request>,
@@ -30,7 +30,7 @@ pub(super) struct Signer {
 
 #[derive(Default)]
 struct RootState {
-    /// Only those of old connections.
+    /// Only those of old connections, and no more than are required.
     echo_senders: Vec<AuthorityIndex>,
     waiting_requests: Vec<Request>,
 }
@@ -48,17 +48,21 @@ impl Signer {
         });
     }
 
-    pub fn record_echo(
+    pub fn record_echoes(
         &mut self,
         now: Duration,
         continuity: &ContinuityMonitor,
         sender: AuthorityIndex,
-        tag: RootTag,
+        tags: impl Iterator<Item = RootTag>,
     ) {
-        if continuity.get_surviving().contains(&sender) {
-            self.update_root(now, continuity, tag, |state| {
-                if !state.echo_senders.contains(&sender) {
-                    state.echo_senders.push(sender);
+        if !continuity.get_surviving().contains(&sender) {
+            return;
+        }
+        let required_count = continuity.get_required_reply_count();
+        for tag in tags {
+            self.update_root(now, continuity, tag, |RootState { echo_senders, .. }| {
+                if echo_senders.len() < required_count && !echo_senders.contains(&sender) {
+                    echo_senders.push(sender);
                 }
             });
         }
