@@ -27,6 +27,14 @@ pub(crate) fn postpone_wake_ups(batch_end: Duration) {
     BATCH_END_NS.store(batch_end.as_nanos() as u64, Ordering::Relaxed);
 }
 
+/// Like [`postpone_wake_ups`] for `interval` from now, unless a batch is open already.
+pub(crate) fn begin_batch(interval: Duration) {
+    let now = read_clock().monotonic;
+    if BATCH_END_NS.load(Ordering::Relaxed) <= now.as_nanos() as u64 {
+        postpone_wake_ups(now + interval);
+    }
+}
+
 fn sleep_until_batch_end() {
     let batch_end = Duration::from_nanos(BATCH_END_NS.load(Ordering::Relaxed));
     if let Some(duration) = batch_end.checked_sub(read_clock().monotonic) {

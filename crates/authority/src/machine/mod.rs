@@ -282,6 +282,11 @@ impl Authority {
             && status.oldest_checkpoint.is_none_or(|oldest| oldest <= archived_through.next());
     }
 
+    /// Whether the mirrors send so many probes that this authority advises them to use relays.
+    pub fn is_relaying(&self) -> bool {
+        self.probes.demand.prefers_relays()
+    }
+
     /// Whether this authority has stopped counting among the f faulty ones, however old its disk was.
     pub fn is_ready(&self) -> bool {
         self.recovery.is_ready(&self.replica)

@@ -33,12 +33,16 @@ use crate::{
     clock::{read_clock, sleep_until},
     event_queues::EventReceiver,
     genesis_keys::load_keys,
+    runtime::begin_batch,
     sync::SyncHandle,
     task::{create_status_timer, propagate_panic},
 };
 
 /// Further callers of [`AuthorityHandle::submit_updates`] wait. The machine takes each submission at once.
 const MAX_QUEUED_SUBMISSIONS: usize = 256;
+/// Thousands of mirrors send a small message every 100 us, and a wake-up costs more than the message does.
+/// See journal/freshness-proofs.md.
+const RELAY_BATCH_INTERVAL: Duration = Duration::from_millis(1);
 /// How long a node outlives its consensus engine, for sync to find a fork.
 const FORK_DETECTION_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -229,6 +233,9 @@ impl Driver {
                 () = sleep_until(machine.get_deadline()) => now = read_clock(),
             }
             self.advance_machine();
+            if self.machine.is_relaying() {
+                begin_batch(RELAY_BATCH_INTERVAL);
+            }
             self.busy_times.record_work(WorkKind::StateMachine, now.monotonic);
         }
         Ok(())
