@@ -10,7 +10,15 @@ import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from encoding import Reader, VerificationError, hash_bytes
-from proofs import HEADER, Transfer, Verifier, decode_transfer, hash_header, read_header
+from proofs import (
+    HEADER,
+    Transfer,
+    Verifier,
+    decode_transfer,
+    encode_header,
+    hash_header,
+    read_header,
+)
 from signatures import ENCODED_BASE_POINT, GROUP_ORDER
 from slice_proof import verify_slice
 from support import REPOSITORY
@@ -117,7 +125,7 @@ def test_certificate_with_a_signature_that_only_zip215_accepts_is_valid() -> Non
     s = int.from_bytes(sha512(small_order_r + keys[0] + digest).digest(), "little") % GROUP_ORDER
     signatures = [small_order_r + s.to_bytes(32, "little")]
     signatures += [key.sign(digest) for key in honest_keys[:2]]
-    proof = bytes(4) + HEADER.pack(*header) + len(signatures).to_bytes(4, "little")
+    proof = bytes(4) + encode_header(header) + len(signatures).to_bytes(4, "little")
     for index, signature in enumerate(signatures):
         proof += index.to_bytes(2, "little") + signature
     assert verifier.verify_balance(proof + BALANCE_PROOF[certificate_end:], 1)[0] == header

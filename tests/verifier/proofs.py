@@ -1,4 +1,4 @@
-"""Verifies balance, inclusion and freshness proofs of era 0, as docs/formats.md specifies."""
+"""Verifies balance, inclusion and freshness proofs of any era, as docs/formats.md specifies."""
 
 import struct
 from collections.abc import Mapping
@@ -11,14 +11,18 @@ from signatures import is_valid_signature
 from slice_proof import verify_slice
 
 HEADER = struct.Struct("<H 32s Q 32s 32s Q I Q Q Q 32s 32s Q 32s")
+ERA_FIELDS = struct.Struct("<I 32s")
+NO_NEXT_ERA = bytes(32)
 CHUNK_DESCRIPTOR = struct.Struct("<32s I I I")
 UPDATE_PREFIX = struct.Struct("<Q Q Q 32x B")
 TRANSFER_TAG = 0
 APPLIED_OUTCOME = b"\0"
 MAX_ANCESTORS = 255
+MAX_AUTHORITIES = 256
 MAX_PATH_LENGTH = 32
 MAX_CHUNK_BYTES = 256 << 10
-MAX_CHECKPOINT_BYTES = 256 << 20
+
+Signatures = list[tuple[int, bytes]]
 
 
 class Header(NamedTuple):
@@ -36,6 +40,19 @@ class Header(NamedTuple):
     outcomes_root: bytes
     account_count: int
     state_root: bytes
+    era: int = 0
+    next_era: bytes = NO_NEXT_ERA
+
+
+@dataclass(frozen=True)
+class Era:
+    digest: bytes
+    member_keys: Mapping[int, bytes]
+    # The header that closed the previous era.
+    parent: Header | None
+
+    def get_quorum(self) -> int:
+        return len(self.member_keys) - (len(self.member_keys) - 1) // 3
 
 
 @dataclass(frozen=True)
@@ -53,10 +70,28 @@ class Verifier:
 
     def __init__(self, genesis: dict[str, Any]) -> None:
         self.ledger_id = hash_bytes("genesis", encode_genesis(genesis))
-        self._keys = [bytes.fromhex(key) for key in genesis["authority_keys"]]
-        self._quorum = len(self._keys) - (len(self._keys) - 1) // 3
-        byte_rate: int = len(self._keys) * genesis["parameters"]["stream_byte_rate"]
-        self.max_checkpoint_bytes = min(byte_rate, MAX_CHECKPOINT_BYTES)
+        keys = map(bytes.fromhex, genesis["authority_keys"])
+        self._eras = [Era(self.ledger_id, dict(enumerate(keys)), None)]
+
+    def add_transition(self, transition: dict[str, Any]) -> None:
+        """Verify one of the `transitions` of /v1/eras, and follow the era that it begins."""
+        certificate, descriptor = transition["certificate"], transition["next"]
+        fields = certificate["header"].items()
+        header = Header._make(
+            (Header._field_defaults | {name: parse_json_field(value) for name, value in fields})[
+                name
+            ]
+            for name in Header._fields
+        )
+        votes = [(index, bytes.fromhex(text)) for index, text in certificate["signatures"]]
+        self._verify_certificate(header, votes)
+        number, digest = len(self._eras), hash_bytes("era", encode_era(descriptor))
+        require(header.era + 1 == descriptor["number"] == number, f"expected era {number}")
+        require(header.next_era == digest, "the closing header names another era")
+        is_child = descriptor["parent_digest"] == self._eras[-1].digest.hex()
+        require(is_child, f"era {number} has another parent")
+        keys = {item["index"]: bytes.fromhex(item["key"]) for item in descriptor["members"]}
+        self._eras.append(Era(digest, keys, header))
 
     def verify_balance(self, data: bytes, account: int) -> tuple[Header, int]:
         """Return the checkpoint of a BalanceProof, and the balance of `account` there."""
@@ -74,18 +109,20 @@ class Verifier:
         """Verify with FreshnessStatements that the proven `header` was the latest at `nonce`."""
         root, proof = compute_nonce_root(nonce, path), Reader(data)
         era = proof.read_uint(32)
-        require(era == 0, f"era {era} is unknown")
+        require(era == len(self._eras) - 1, f"era {era} is not the newest known one")
+        require(header.era == era, f"checkpoint {header.number} is not of era {era}")
+        require(header.next_era == NO_NEXT_ERA, f"checkpoint {header.number} closes its era")
         groups = proof.read_list(
-            lambda: (proof.read_uint(64), self._read_signatures(proof)), len(self._keys)
+            lambda: (proof.read_uint(64), read_signatures(proof)), MAX_AUTHORITIES
         )
         proof.expect_end()
         signers = [index for _, signatures in groups for index, _ in signatures]
         require_ascending("authority", sorted(signers))
-        require(len(signers) >= self._quorum, f"{len(signers)} statements are not a quorum")
+        is_quorum = len(signers) >= self._eras[era].get_quorum()
+        require(is_quorum, f"{len(signers)} statements are not a quorum")
         for height, signatures in groups:
             statement = struct.pack("<I 32s Q", era, root, height)
-            self._verify_signatures("sign-freshness", statement, signatures)
-            # A header of version 1 is of era 0, and does not close it.
+            self._verify_signatures(self._eras[era], "sign-freshness", statement, signatures)
             require(header.number >= height, f"checkpoint {header.number} is below height {height}")
 
     def verify_chunk_list(
@@ -132,33 +169,41 @@ class Verifier:
 
     def _verify_checkpoint(self, proof: Reader) -> Header:
         ancestors = proof.read_list(lambda: read_header(proof), MAX_ANCESTORS)
-        headers = [*ancestors, self._verify_certificate(proof)]
-        for parent, child in pairwise(headers):
+        certified = read_header(proof)
+        self._verify_certificate(certified, read_signatures(proof))
+        headers = [*ancestors, certified]
+        for parent, child in reversed(list(pairwise(headers))):
             is_parent = hash_header(parent) == child.parent_digest
             is_parent &= parent.number + 1 == child.number
             require(is_parent, f"checkpoint {child.number} has another parent")
+            closing = self._eras[child.era].parent
+            if closing and closing.number == parent.number:
+                is_parent = parent == closing
+            else:
+                is_parent = (parent.era, parent.next_era) == (child.era, NO_NEXT_ERA)
+            require(is_parent, f"checkpoint {parent.number} does not fit its era")
         return headers[0]
 
-    def _verify_certificate(self, proof: Reader) -> Header:
-        header = read_header(proof)
+    def _verify_certificate(self, header: Header, votes: Signatures) -> None:
         require(header.ledger_id == self.ledger_id, "the ledger ID differs from that of genesis")
-        votes = self._read_signatures(proof)
-        require(len(votes) >= self._quorum, f"{len(votes)} signatures are not a quorum")
+        require(header.era < len(self._eras), f"era {header.era} is unknown")
+        era, *later_eras = self._eras[header.era :]
+        is_in_era = header.number > (era.parent.number if era.parent else 0)
+        if later_eras and (closing := later_eras[0].parent):
+            is_in_era &= header.number < closing.number or header == closing
+        require(is_in_era, f"checkpoint {header.number} is outside era {header.era}")
+        require(len(votes) >= era.get_quorum(), f"{len(votes)} signatures are not a quorum")
         require_ascending("authority", [index for index, _ in votes])
         vote = struct.pack("<Q", header.number) + hash_header(header)
-        self._verify_signatures("sign-checkpoint", vote, votes)
-        return header
-
-    def _read_signatures(self, proof: Reader) -> list[tuple[int, bytes]]:
-        return proof.read_list(lambda: (proof.read_uint(16), proof.read_bytes(64)), len(self._keys))
+        self._verify_signatures(era, "sign-checkpoint", vote, votes)
 
     def _verify_signatures(
-        self, domain: str, body: bytes, signatures: list[tuple[int, bytes]]
+        self, era: Era, domain: str, body: bytes, signatures: Signatures
     ) -> None:
         message = hash_bytes(domain, self.ledger_id + body)
         for index, signature in signatures:
-            require(index < len(self._keys), f"authority {index} does not exist")
-            is_valid = is_valid_signature(self._keys[index], message, signature)
+            require(index in era.member_keys, f"authority {index} is no member")
+            is_valid = is_valid_signature(era.member_keys[index], message, signature)
             require(is_valid, f"the signature of authority {index} is invalid")
 
 
@@ -177,13 +222,30 @@ def require_ascending(kind: str, indexes: list[int]) -> None:
 
 
 def read_header(proof: Reader) -> Header:
-    header = Header(*HEADER.unpack(proof.read_bytes(HEADER.size)))
-    require(header.format_version == 1, f"header version {header.format_version} is unknown")
-    return header
+    fields = HEADER.unpack(proof.read_bytes(HEADER.size))
+    require(fields[0] in (1, 2), f"header version {fields[0]} is unknown")
+    era_fields = ERA_FIELDS.unpack(proof.read_bytes(ERA_FIELDS.size)) if fields[0] == 2 else ()
+    return Header(*fields, *era_fields)
+
+
+def read_signatures(proof: Reader) -> Signatures:
+    return proof.read_list(lambda: (proof.read_uint(16), proof.read_bytes(64)), MAX_AUTHORITIES)
+
+
+def parse_json_field(value: int | str) -> int | bytes:
+    return bytes.fromhex(value) if isinstance(value, str) else value
+
+
+def encode_header(header: Header) -> bytes:
+    if header.format_version == 2:
+        return HEADER.pack(*header[:-2]) + ERA_FIELDS.pack(header.era, header.next_era)
+    is_valid = (header.format_version, header.era, header.next_era) == (1, 0, NO_NEXT_ERA)
+    require(is_valid, f"checkpoint {header.number} does not fit version {header.format_version}")
+    return HEADER.pack(*header[:-2])
 
 
 def hash_header(header: Header) -> bytes:
-    return hash_bytes("checkpoint", HEADER.pack(*header))
+    return hash_bytes("checkpoint", encode_header(header))
 
 
 def decode_transfer(update: bytes, outcome: bytes) -> Transfer | None:
@@ -215,6 +277,24 @@ def encode_descriptor(item: dict[str, Any]) -> bytes:
         item["byte_count"],
         item["first_update_index"],
         item["update_count"],
+    )
+
+
+def encode_era(descriptor: dict[str, Any]) -> bytes:
+    def encode_list(items: list[bytes]) -> bytes:
+        return struct.pack("<I", len(items)) + b"".join(items)
+
+    def encode_authority(item: dict[str, Any]) -> bytes:
+        key, address = bytes.fromhex(item["key"]), str.encode(item["address"])
+        return struct.pack("<H 32s I", item["index"], key, len(address)) + address
+
+    parent_digest = bytes.fromhex(descriptor["parent_digest"])
+    return (
+        struct.pack("<I 32s H", descriptor["number"], parent_digest, descriptor["rules_version"])
+        + encode_list([encode_authority(item) for item in descriptor["members"]])
+        + encode_list([encode_authority(item) for item in descriptor["standbys"]])
+        + encode_list([bytes.fromhex(key) for key in descriptor["operator_keys"]])
+        + struct.pack("<QQ", descriptor["stream_rate"], descriptor["stream_byte_rate"])
     )
 
 
