@@ -6,6 +6,9 @@ can, but no read cost the whole timeout, and turned the 404 into a transient err
 **Fix.** Such a mirror must also answer the read of a latest balance, with any status, within 2 s. The 600 ms of `/livez` would
 drop an honest mirror without a watermark, which refuses only after 1 s.
 
-**Remaining.** A mirror that hangs on the one request alone cannot be told from a slow one, and still costs 15 s.
+A mirror that hangs on the one request alone cannot be told from a slow one. So the only 404 of a verified read, for the history of
+an unknown account, is proven with that account's balance, and then waits for nobody.
+
+**Remaining.** Such a mirror still costs 15 s after a 400, a 410, or the 404 of an unverified read.
 
 **Test.** `refusal_waits_for_a_slow_mirror_but_not_for_a_hung_one`.

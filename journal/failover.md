@@ -70,5 +70,5 @@ not noticed. Both need proofs, not failover.
 ## A refusal beside a hung mirror
 
 With one mirror that answered 404 and one that hung, a read waited 15 s for the second. A short deadline after any refusal would let a liar's 404 beat an honest mirror's
-slow proof. The client instead asks the remaining mirrors for `/livez`, and gives up only on one that leaves it unanswered for 600 ms. A mirror that answers `/livez` and
-hangs on reads still costs the full wait.
+slow proof. The client instead asks the remaining mirrors for `/livez`, and gives up only on one that leaves it unanswered for 600 ms. [A later entry](bug-refusal-waits-for-live-hung-mirror.md)
+has the mirror that answers only that.

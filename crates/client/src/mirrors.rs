@@ -136,21 +136,31 @@ impl MirrorClient {
         self.read_monotonically(query.to_consistency()?, false, read, |reply| &reply.context).await
     }
 
-    /// See [`NodeClient::get_verified_history`].
-    pub async fn get_verified_history(
-        &self,
+    /// See [`NodeClient::get_verified_history`]. A mirror that proves that the account does not exist
+    /// ends the read at once, with its `not_found`.
+    pub async fn get_verified_history<'a>(
+        &'a self,
         account: AccountId,
         query: HistoryQuery,
         eras: &EraTable,
     ) -> Result<HistoryReply, ClientError> {
-        let read = |mirror, consistency| {
+        let read = |mirror: &'a NodeClient, consistency| async move {
             let query = query.with_consistency(consistency);
-            NodeClient::get_verified_history(mirror, account, query, eras)
+            let error = match mirror.get_verified_history(account, query, eras).await {
+                Err(error) if error.code() == Some(ErrorCode::NotFound) => error,
+                result => return result.map(|reply| (reply.context, Ok(reply))),
+            };
+            let reply = mirror.get_verified_balances(&[account], consistency, eras).await?;
+            if reply.balances[0].balance.is_none() {
+                return Ok((reply.context, Err(error)));
+            }
+            let message = format!("the mirror had no history of account {account}, which exists");
+            Err(ApiError::new(ErrorCode::Behind, message).into())
         };
         let consistency = query.to_consistency()?;
         // Only a freshness proof covers the page's own checkpoint.
         let is_verified = consistency.label() == ConsistencyLabel::Current;
-        self.read_monotonically(consistency, is_verified, read, |reply| &reply.context).await
+        self.read_monotonically(consistency, is_verified, read, |(context, _)| context).await?.1
     }
 
     /// Returns the first successful result of `read`, which may run on several mirrors at once. If

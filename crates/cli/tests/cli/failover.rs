@@ -1,4 +1,4 @@
-use axum::Router;
+use axum::{Router, routing::get};
 use quorumsync_client::api::StreamEvent;
 use tokio::{net::TcpListener, task::block_in_place};
 
@@ -29,6 +29,16 @@ async fn commands_pass_over_nodes_that_hang_lie_or_refuse() {
     let (id, number) = (receipt["id"].as_str().unwrap(), receipt["checkpoint"].as_u64().unwrap());
     assert!(run_read("balance 1").ends_with("account 1: 1000000005\n"));
     assert!(run_read(&format!("update {id}")).ends_with("(verified): applied\n"));
+
+    // It answers every check of its liveness, so only the proof of the 404 can end the read.
+    let selective_listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let selective_address = selective_listener.local_addr().unwrap();
+    let router = Router::new().route("/v1/accounts/100/history", get(std::future::pending::<()>));
+    tokio::spawn(axum::serve(selective_listener, router).into_future());
+    let url = cluster.get_url(MIRROR);
+    let arguments = format!("history 100 --verify --mirror http://{selective_address},{url}");
+    let error = block_in_place(|| cluster.run_command(&arguments)).unwrap_err();
+    assert!(error.contains("account 100 does not exist"), "{error}");
 
     let output = run_read(&format!("stream --from 1 --through {} --accounts 1,2", number + 1));
     let count_updates = |line| match serde_json::from_str(line).unwrap() {
