@@ -53,6 +53,32 @@ load from 0.46 to 0.50 cores, in one pair of runs.
 The one-zone scenario [below](#latency-and-rate) ran after each of the last two: a p99 of 183 ms for plain reads through relays, and of 1,802 ms with a nonce.
 So the rise is at its target or just above it. By our estimate over half of it is the heartbeats and idle probes of 1,800 more connections, not the relayed probes.
 
+**Wake-ups.** A profile was flat: no function had over 9%, and each of the 6,000 further messages a second cost about 40 us. So an authority that advises relays now lets
+its idle workers sleep until a batch ends, as a catching-up mirror does. One run each on a quiet machine (under 5 s of waiting for the host), in one build with the interval as a variable:
+
+| batch | relays: cores at 200, 2,000 | rise | answer at 2,000: median, p99 | direct: cores at 200, 600 |
+|---|---|---|---|---|
+| none | 0.366, 0.617 | 0.251 | 37, 59 ms | 0.300, 0.591 |
+| **1 ms** | 0.327, 0.491 | **0.164** | 39, 69 ms | 0.313, 0.533 |
+| 2.5 ms | 0.279, 0.427 | 0.148 | 42, 67 ms | 0.229, 0.485 |
+
+The rise in bytes was 17.6 to 17.7 Mbit/s in each. A batch also delays each step of consensus by up to its length, hence the shorter one, and none while probes are direct. All three rows
+have a cheaper record of echoes, which had 6.5% of the profile and has no figure of its own.
+
+Three repeats with the final code met a host that took 7 to 11 of the 32 cores, and are void. In the least disturbed, 2,000 mirrors cost 0.59 cores with 93% of the probes answered.
+The latency scenario then had a p99 of 325 ms with direct probes, 602 ms through relays, 1,430 ms with a nonce, and 532 ms in three zones; `bench proved-reads` served 20,200 reads/s.
+
+**Why a relayed read stays slower.** These were weighed on paper.
+
+| Option | Why not |
+|---|---|
+| Rounds every 50 ms, sent at once, with each mirror's probes timed to its relay's round | A constantly read mirror would lose about 13 ms instead of 39. A rarely read one waits for the round, and gains nothing. |
+| Also probe every 40 ms, to make up for those 13 ms | The replies would add over 20 Mbit/s. |
+| Echoes and statements every 10 ms | About 15 ms less, for twice the messages between authorities. |
+| Direct probes up to 300 mirrors | The rise from 200 to 2,000 would then include the relays' fixed 11 Mbit/s, and be 28. |
+
+A nonce must reach a quorum after its read arrives, and a faulty relay must not reach an image. So a relayed probe has four hops where a direct one has two, and no batching is free.
+
 ## Memory images
 
 An authority's defence was per connection, and a faulty relay keeps its old one.
@@ -119,4 +145,4 @@ The third row misses the aim of 99.9%, and was not traced. Its reads were near t
 
 - With relays, a plain read is slower than with direct probes, by two to three batch intervals.
 - A faulty node can inflate the demand, and so impose relays, their fixed cost and the rarer audits on a small deployment.
-- History pages and streams take no nonce.
+- Streams take no nonce.

@@ -39,6 +39,18 @@ One client that filled that queue and asked for many checkpoints took a mirror w
 The oldest checkpoint was the fastest. We guess that the first two paid for fresh pages, and the third reused a freed state. The
 mirror's memory rose from 590 to 760 MiB, and was back within 50 s of the last read.
 
+## More exports than states
+
+Three clients at different checkpoints evicted each other's states, so that each request could cost a rebuild.
+
+| Option | Why not |
+|---|---|
+| More states | Each takes as much memory as the latest, and one more client brings the problem back. |
+| Keep a state until it is idle | Two clients could lock out all others. |
+| **Keep a state that is in use for eight times its build; others wait** | Chosen, and the only one built. Idle means unused for one build's time, so successive single reads never wait. |
+
+A waiting request holds no worker. With 2 million accounts, one export took 0.9 s and six at different checkpoints 1.4 s, in one run of a `dev` build at a load average of 200. The old rule was not timed.
+
 ## What remains
 
 A checkpoint that is a whole history interval from its snapshot was

@@ -25,6 +25,7 @@ The rule compares the lag with the stream's own least lag, so a long catch-up th
 | Shared lines with proofs | 255 live | 7.36 | 3.8 to 4.1 |
 
 The last stream got 429 in every run, because a client may hold only as much as stays free. The capacity is now 512, of which one client gets 256.
+With that, all 256 stayed live in three runs of 15 s: 3.8 GB/s on 2.2 and 2.0 cores, and with proofs 7.4 GB/s on 3.9.
 On a machine at a load average of 140, one run ended with 49 streams live, 207 ended by `rate_limited`, and none lagging without a sign.
 
 ## History pages
