@@ -11,22 +11,30 @@ const MAX_THREAD_COUNT: usize = 32;
 /// With at most this many items no thread starts, so a small store's I/O has a fixed order.
 const MIN_ITEMS_PER_THREAD: usize = 8;
 
-/// Returns the items for which `condition` holds, in order, or else the first error.
-pub(crate) fn filter_in_parallel<T: Sync>(
+/// Returns the result of `operation` for each item, in order, or else the first error.
+pub(crate) fn map_in_parallel<T: Sync, R: Send>(
     items: &[T],
-    condition: impl Fn(&T) -> Result<bool> + Sync,
-) -> Result<Vec<&T>> {
-    let evaluate = |part: &[T]| part.iter().map(&condition).collect::<Result<Vec<_>>>();
+    operation: impl Fn(&T) -> Result<R> + Sync,
+) -> Result<Vec<R>> {
+    let evaluate = |part: &[T]| part.iter().map(&operation).collect::<Result<Vec<_>>>();
     let mut parts = items.chunks(items.len().div_ceil(MAX_THREAD_COUNT).max(MIN_ITEMS_PER_THREAD));
     let first_part = parts.next().unwrap_or_default();
-    let results = thread::scope(|scope| {
+    thread::scope(|scope| {
         let threads = Vec::from_iter(parts.map(|part| scope.spawn(|| evaluate(part))));
         let mut results = evaluate(first_part)?;
         for thread in threads {
             results.extend(thread.join().expect("an operation on a file panicked")?);
         }
-        Result::Ok(results)
-    })?;
+        Ok(results)
+    })
+}
+
+/// Returns the items for which `condition` holds, in order, or else the first error.
+pub(crate) fn filter_in_parallel<T: Sync>(
+    items: &[T],
+    condition: impl Fn(&T) -> Result<bool> + Sync,
+) -> Result<Vec<&T>> {
+    let results = map_in_parallel(items, condition)?;
     Ok(items.iter().zip(results).filter_map(|(item, is_match)| is_match.then_some(item)).collect())
 }
 

@@ -54,6 +54,12 @@ fn a_reversed_backlog_on_a_real_disk_survives_a_restart() {
     let node = Node::open_in(&directory, &history).unwrap();
     assert_eq!(node.reader.get_stored_through(), history.get_last_number());
     node.assert_all_reads_correct();
+
+    // A history of this size is replayed in several steps, each on several threads.
+    let (genesis, accounts) = (&history.ledger.genesis, history.ledger.create_accounts());
+    let mut builder = CheckpointBuilder::from_genesis(genesis, accounts).unwrap();
+    while !node.reader.advance_builder(&mut builder).unwrap().is_empty() {}
+    assert_eq!(builder.get_header().number, history.get_last_number());
 }
 
 #[test]
@@ -181,7 +187,7 @@ fn restored_and_advanced_builders_refuse_saved_updates_and_build_identically() {
         let restored = node.reader.restore_builder(accounts.keys.clone(), |_| None).unwrap();
         let mut advanced =
             CheckpointBuilder::from_genesis(&history.ledger.genesis, accounts).unwrap();
-        while node.reader.advance_builder(&mut advanced).unwrap() {}
+        while !node.reader.advance_builder(&mut advanced).unwrap().is_empty() {}
         for mut builder in [restored, advanced] {
             let with_replays = history.updates.iter().filter(|saved| saved.checkpoint <= number);
             assert_eq!(
