@@ -8,7 +8,7 @@ In the simulator, a mirror that verified by certificate stored 100 false manifes
 
 | Option | Cost for a checkpoint D before the end | Verdict |
 |---|---|---|
-| Headers backward from the closing header | 246 to 282 bytes x D | Chosen. No new signature or format, any source serves them, and it covers the history of earlier releases |
+| Headers backward from the closing header | 246 to 290 bytes x D | Chosen. No new signature or format, any source serves them, and it covers the history of earlier releases |
 | Whole windows backward | About 8 KiB x D, twice | Thirty times the bytes before the first chunk |
 | f + 1 members of the newest era vouch for a digest | f + 1 requests per window | A herd would load every authority, and could not catch up from mirrors or an archive alone. Clients cannot authenticate authorities |
 | A Merkle root over the era's headers in the closing cut | log D | The right end state, and the only one that protects offline receipts. Every authority would have to hash all old headers before a change, and every server keep the tree. Not built |
@@ -31,10 +31,15 @@ an outage of 600 s. The slowest mirror's time to `current`, in seconds; the floo
 | Case | No change of era | It closes 1 s before the return | 10 s after it |
 |---|---|---|---|
 | `zone` | 58.9 | 58.8 | 58.9 |
+| `all` | 61.7 | 59.7 | 61.9 |
+| `single` | 56.6 | 56.8 | 56.6 |
 | `drip` | 64.7 | 66.4 | 64.5 |
+| `drip`, seeds 2 and 3 | 66.0, 65.2 | 66.7, 67.8 | |
 | `silent-sources` | 56.5 | 56.6 | 56.6 |
 | `dripping-sources` | 57.2 | 57.7 | 57.9 |
 | `snapshot` | 1.9 | 2.3 | 1.9 |
+
+We blamed the loss in `drip` on ranges that wait for a dripping source. A trace of seed 3 showed every mirror with all 2,395 headers after at most 50 ms, so the cause is unknown.
 
 ## What else the work found
 
@@ -42,5 +47,4 @@ an outage of 600 s. The slowest mirror's time to `current`, in seconds; the floo
 - A later absence page could start below the requested checkpoint if its header claimed to be expired. The digest link ends that too.
 - A node on a false branch used to stay behind without a reason. An anchored window now proves the contradiction, so it reports a fork.
 - The archive's scrub does not anchor: at one object per 32 checkpoints, a year would block the archiver for a day. It compares each segment with its successor.
-
-**Left.** Anchors are not saved, so a node that is restarted more often than it takes to fetch an era's headers makes no progress, and each command fetches them again.
+- At first no anchor was saved. A mirror that was restarted more often than its era's headers took then made no progress, and each command fetched them all. Every 4,096th is now saved.

@@ -10,16 +10,20 @@ use std::{
 
 use quorumsync_types::{EraNumber, EraTable, EraTransition, Genesis};
 
+use crate::anchor_file::{read_anchor_file, save_later_anchors};
+
 /// Returns the path of the era file that belongs to a genesis file.
 pub fn locate_era_file(genesis_path: &Path) -> PathBuf {
     genesis_path.with_file_name("eras.json")
 }
 
 /// Returns the eras of `genesis` and of the file at `path`, which may be missing. Each era that is
-/// later appended to the table is saved there; a failure to do so is logged.
+/// later appended to the table is saved there; a failure to do so is logged. A second file beside
+/// it caches the anchors of closed eras.
 pub fn open_era_file(genesis: &Genesis, path: &Path) -> io::Result<Arc<EraTable>> {
     let eras = Arc::new(genesis.to_era_table());
     read_era_file(path, &eras)?;
+    save_later_anchors(path, &eras);
     let (table, path) = (Arc::downgrade(&eras), path.to_owned());
     eras.add_observer(move |_| {
         if let Some(Err(error)) = table.upgrade().map(|eras| write_era_file(&path, &eras)) {
@@ -31,7 +35,9 @@ pub fn open_era_file(genesis: &Genesis, path: &Path) -> io::Result<Arc<EraTable>
 
 /// Verifies the eras in the file at `path`, which may be missing, and adds them to `eras`.
 pub fn read_era_file(path: &Path, eras: &EraTable) -> io::Result<()> {
-    eras.add_transitions(read_transitions(path)?).map_err(io::Error::other)
+    eras.add_transitions(read_transitions(path)?).map_err(io::Error::other)?;
+    read_anchor_file(path, eras);
+    Ok(())
 }
 
 fn read_transitions(path: &Path) -> io::Result<Vec<EraTransition>> {

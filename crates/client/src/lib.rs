@@ -5,6 +5,7 @@
 //! follows their checkpoints. [`NodeClient`] calls the routes of one node; each reply that carries a
 //! proof has a `verify` method that needs only the ledger's genesis.
 
+mod anchor_file;
 mod anchors;
 pub mod api;
 mod checkpoint_reader;

@@ -186,3 +186,31 @@ async fn closed_era_proves_only_the_balance_that_precedes_its_closing_header() {
         }
     }
 }
+
+#[test]
+fn anchors_outlast_their_process_but_not_their_ledger() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("eras.json");
+    for (timestamp_ms, expected_header_count) in [(1, 9_000), (1, 4_096), (2, 9_000)] {
+        let ledger = TestLedger::new(1, 4, 2);
+        let mut headers = vec![ledger.genesis.to_header()];
+        for number in (1..=9_001).map(CheckpointNumber) {
+            let parent = headers[headers.len() - 1];
+            headers.push(CheckpointHeader {
+                number,
+                timestamp_ms,
+                parent_digest: parent.compute_digest(),
+                ..parent
+            });
+        }
+        let transition = ledger.create_transition(ledger.describe_era(&[4], &[]), headers[9_001]);
+        std::fs::write(&path, serde_json::to_vec(&[transition]).unwrap()).unwrap();
+        let mut header_count = 0;
+        let eras = open_era_file(&ledger.genesis, &path).unwrap();
+        let result = eras.verify_anchor_with(&headers[1], |range| {
+            header_count += range.iter_numbers().count();
+            Ok::<_, InvalidData>(headers[range.first.0 as usize..=range.last.0 as usize].to_vec())
+        });
+        assert_eq!((result, header_count + 1), (Ok(()), expected_header_count));
+    }
+}

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
-use quorumsync_types::{CheckpointNumber, EraNumber, EraTable, EraTransition};
+use quorumsync_types::{CheckpointNumber, CheckpointVote, EraNumber, EraTable, EraTransition};
 
 use crate::{DataDirectory, StateFile, StorageError, StoreReader, Stored, error::Result};
 
@@ -15,6 +15,8 @@ struct EraRecord {
     transitions: Vec<EraTransition>,
     /// A valid transition that contradicts one of `transitions`.
     conflict: Option<EraTransition>,
+    /// Of the closed eras that the store has yet to catch up through.
+    anchors: Vec<CheckpointVote>,
 }
 
 /// Keeps the file `eras` equal to an [`EraTable`]. A ledger in its first era has no such file.
@@ -41,6 +43,7 @@ impl EraStore {
         };
         eras.add_transitions(saved.transitions.iter().cloned())
             .map_err(|error| StorageError::ConflictingEras { path, error })?;
+        eras.restore_anchors(saved.anchors.iter().copied());
         Ok(Self { directory: directory.clone(), eras, saved: Arc::new(saved.into()) })
     }
 
@@ -61,10 +64,16 @@ impl EraStore {
         self.saved.lock().conflict.clone()
     }
 
-    /// Durably saves the table as it is now. The first `conflict` stays for good.
-    pub fn save_eras(&self, conflict: Option<EraTransition>) -> Result<()> {
+    /// Durably saves the table as it is now, with its anchors after `stored_through`. The first `conflict` stays for good.
+    pub fn save_eras(
+        &self,
+        conflict: Option<EraTransition>,
+        stored_through: CheckpointNumber,
+    ) -> Result<()> {
         let mut saved = self.saved.lock();
         let record = EraRecord {
+            // Listed first, so that the transitions include the era of each.
+            anchors: self.eras.list_saved_anchors(stored_through),
             transitions: self.eras.iter_transitions(EraNumber::GENESIS).collect(),
             conflict: saved.conflict.clone().or(conflict),
         };

@@ -15,6 +15,8 @@ use crate::{Job, events::Events, fork::report_signers, state::State};
 pub(crate) struct EraExchange {
     /// A valid transition that contradicts this replica's chain.
     conflict: Option<Box<EraTransition>>,
+    /// The anchors beyond the store at the last tick.
+    anchor_count: usize,
     needs_save: bool,
     is_saving: bool,
 }
@@ -88,8 +90,15 @@ impl EraExchange {
         self.start_save(events);
     }
 
-    /// After a full disk, the next call repeats the save.
-    pub fn start_save(&mut self, events: &mut Events) {
+    /// Saves new anchors, so that a catch-up through a long era survives restarts. After a full disk, it
+    /// repeats the save.
+    pub fn handle_tick(&mut self, state: &State, events: &mut Events) {
+        let count = state.config.eras.list_saved_anchors(state.progress.stored.number).len();
+        self.needs_save |= std::mem::replace(&mut self.anchor_count, count) != count;
+        self.start_save(events);
+    }
+
+    fn start_save(&mut self, events: &mut Events) {
         if self.needs_save && !self.is_saving {
             (self.needs_save, self.is_saving) = (false, true);
             events.start_job(Job::SaveEras(self.conflict.clone()));

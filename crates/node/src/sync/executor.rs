@@ -138,7 +138,9 @@ impl SyncExecutor {
                 is_saved: skip_recoverable(self.evidence.save_fork(&record))?.is_some(),
             },
             Job::SaveEras(conflict) => {
-                let result = self.era_store.save_eras(conflict.map(|conflict| *conflict));
+                let result = self
+                    .era_store
+                    .save_eras(conflict.map(|conflict| *conflict), self.store.get_stored_through());
                 Completion::ErasSaved { is_saved: skip_recoverable(result)?.is_some() }
             }
             Job::SaveIncidents(incidents) => {

@@ -107,3 +107,21 @@ fn mirror_that_stored_a_false_branch_before_it_knew_the_next_era_reports_a_fork(
     assert!(cluster.get_status(MIRROR).forked_at.is_some());
     assert_eq!(cluster.get_status(HONEST).forked_at, None);
 }
+
+#[test]
+fn mirror_that_is_killed_again_and_again_gains_on_a_long_closed_era() {
+    let mut cluster = Cluster::start(1, 1, 1);
+    cluster.stop_node(MIRROR);
+    // Its headers take 3.2 s of the mirror's link.
+    cluster.create_history(13_000, 0);
+    cluster.close_era(|_| {});
+    cluster.get_replica(MIRROR).downlink_bytes_per_second = Some(1_000_000);
+    let has_progressed = (0..6).any(|_| {
+        cluster.start_node(MIRROR);
+        cluster.run_for(5 * SECOND / 2);
+        let stored_through = cluster.get_status(MIRROR).stored_through;
+        cluster.stop_node(MIRROR);
+        stored_through > CheckpointNumber::GENESIS
+    });
+    assert!(has_progressed);
+}

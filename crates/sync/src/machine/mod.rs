@@ -326,7 +326,7 @@ impl SyncMachine {
             tracing::trace!(?mode, ?jitter, stored = %stored.number, "{}", self.fetcher.describe_pipelines(state));
             self.evidence.handle_tick(events, now);
             self.late_claims.handle_tick(events);
-            self.era_exchange.start_save(events);
+            self.era_exchange.handle_tick(state, events);
             self.poller.handle_tick(state, events, self.feed.get_first_parent());
             if is_mirror {
                 let is_in_use = |id| self.feed.is_upstream(id) || self.fetcher.is_using(id, now);

@@ -19,6 +19,11 @@ pub const MAX_RANGE_HEADERS: usize = 256;
 /// Covers an outage of over four hours without fetching a header twice.
 const MAX_CACHED_ANCHORS: usize = 1 << 16;
 
+/// The anchor of each multiple of this is saved, so a restart repeats about 1 MiB of headers.
+const SAVED_ANCHOR_INTERVAL: u64 = 16 * MAX_RANGE_HEADERS as u64;
+
+type Observer = Box<dyn Fn(CheckpointVote) + Send>;
+
 /// Consecutive checkpoints whose headers are requested together.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct HeaderRange {
@@ -57,12 +62,23 @@ pub(super) struct Anchors {
     cached: BTreeMap<CheckpointNumber, CheckpointDigest>,
     /// See [`EraTable::trust_closed_eras`].
     is_anchor_optional: bool,
+    /// See [`EraTable::set_anchor_observer`].
+    observer: Option<Observer>,
 }
 
 impl Anchors {
     pub fn add_closing_header(&mut self, header: &CheckpointHeader) {
         self.permanent.insert(header.number, header.compute_digest());
         self.permanent.entry(header.number.previous()).or_insert(header.parent_digest);
+    }
+
+    /// Returns whether the anchor is new. A known one never changes.
+    fn add_anchor(&mut self, CheckpointVote { number, digest }: CheckpointVote) -> bool {
+        let is_permanent = number.0.is_multiple_of(MAX_RANGE_HEADERS as u64);
+        let map = if is_permanent { &mut self.permanent } else { &mut self.cached };
+        let previous_length = map.len();
+        map.entry(number).or_insert(digest);
+        map.len() > previous_length
     }
 
     fn get_digest(&self, number: CheckpointNumber) -> Option<CheckpointDigest> {
@@ -168,10 +184,33 @@ impl EraTable {
             anchors.cached.clear();
         }
         for (number, digest) in parents.chain(ends) {
-            let is_permanent = number.0.is_multiple_of(MAX_RANGE_HEADERS as u64);
-            let map = if is_permanent { &mut anchors.permanent } else { &mut anchors.cached };
-            map.entry(number).or_insert(digest);
+            let vote = CheckpointVote { number, digest };
+            if anchors.add_anchor(vote) && number.0.is_multiple_of(SAVED_ANCHOR_INTERVAL) {
+                anchors.observer.iter().for_each(|observe_anchor| observe_anchor(vote));
+            }
         }
+    }
+
+    /// Lists the anchors after checkpoint `after` that are worth saving.
+    pub fn list_saved_anchors(&self, after: CheckpointNumber) -> Vec<CheckpointVote> {
+        let end = self.get_current().first_checkpoint;
+        let first = after.next().0.next_multiple_of(SAVED_ANCHOR_INTERVAL);
+        let numbers = (first..end.0).step_by(SAVED_ANCHOR_INTERVAL as usize).map(CheckpointNumber);
+        let anchors = self.anchors.lock();
+        let to_vote = |number| Some(CheckpointVote { number, digest: anchors.get_digest(number)? });
+        numbers.filter_map(to_vote).collect()
+    }
+
+    /// Takes anchors that a table with the same eras has verified, from storage as trusted as genesis.
+    pub fn restore_anchors(&self, votes: impl IntoIterator<Item = CheckpointVote>) {
+        for vote in votes {
+            self.anchors.lock().add_anchor(vote);
+        }
+    }
+
+    /// Passes each later anchor that is worth saving to `observe_anchor`, which must not use the anchors.
+    pub fn set_anchor_observer(&self, observe_anchor: impl Fn(CheckpointVote) + Send + 'static) {
+        self.anchors.lock().observer = Some(Box::new(observe_anchor));
     }
 
     /// Like [`Self::verify_anchor`], but first adds the missing headers, which `fetch_headers` supplies.
