@@ -115,7 +115,8 @@ def test_lost_quorum_raises_alerts_until_it_returns(
         for kind in ("ledger_stalled", "authority_unreachable"):
             query = f'count(ALERTS{{alertstate="firing",kind="{kind}"}}) == 3'
             wait_until(partial(run_query, prometheus, query), f"all running nodes report {kind}")
-    wait_until(lambda: not get_active_alerts(prometheus), "no alert is active")
+    # Other processes on this machine can fill the nodes' volume.
+    wait_until(lambda: get_active_alerts(prometheus) <= {"DiskFilling"}, "no other alert is active")
 
 
 def test_every_kind_of_problem_is_documented(prometheus: httpx.Client) -> None:
