@@ -9,8 +9,8 @@ use std::{
 use futures::{FutureExt, future::pending};
 use quorumsync_authority::{FenceState, Limits, SigningState};
 use quorumsync_storage::{
-    DataDirectory, DiskFileSystem, DiskMonitor, EraStore, EvidenceStore, StorageError,
-    TimedFileSystem, open_store,
+    DataDirectory, DiskFileSystem, DiskMonitor, EraStore, EvidenceStore, HistoryFiles,
+    StorageError, TimedFileSystem, inspect_store, open_inspected_store, open_store,
 };
 use quorumsync_transport::{Transport, TransportConfig};
 use quorumsync_types::{
@@ -133,7 +133,7 @@ impl Node {
     pub fn unfence(&self, options: authority::UnfenceOptions) -> Result<(), NodeError> {
         let Self { settings, genesis, eras, identity, .. } = self;
         let index = identity.node_id().as_authority().expect("identity must be an authority's");
-        let directory = self.open_monitored_directory(DiskMonitor::default())?;
+        let (directory, _) = self.open_monitored_directory(DiskMonitor::default())?;
         let load_balances = files::create_balance_loader(&settings.accounts, genesis);
         let (mut writer, store) =
             open_store(&directory, genesis, load_balances, settings.to_store_options())?;
@@ -141,11 +141,14 @@ impl Node {
     }
 
     /// Locks the data directory, and refuses it before anything in it changes.
-    fn open_monitored_directory(&self, monitor: DiskMonitor) -> Result<DataDirectory, NodeError> {
+    fn open_monitored_directory(
+        &self,
+        monitor: DiskMonitor,
+    ) -> Result<(DataDirectory, HistoryFiles), NodeError> {
         let file_system = TimedFileSystem { inner: self.open_file_system()?, monitor };
         let directory = DataDirectory::open(Arc::new(file_system), self.eras.ledger_id())?;
-        preflight::check_data_directory(self, &directory)?;
-        Ok(directory)
+        let files = preflight::check_data_directory(self, &directory)?;
+        Ok((directory, files))
     }
 
     fn open_file_system(&self) -> Result<DiskFileSystem, NodeError> {
@@ -177,7 +180,7 @@ impl Node {
         #[cfg(target_os = "linux")]
         process_limits::limit_huge_pages(self.genesis.account_count);
         let disk = DiskMonitor::default();
-        let directory = self.open_monitored_directory(disk.clone())?;
+        let (directory, history_files) = self.open_monitored_directory(disk.clone())?;
         preflight::check_resources(&self)?;
         let memory = MemoryBudget::measure(self.genesis.account_count);
         if !self.identity.node_id().is_authority() {
@@ -192,9 +195,13 @@ impl Node {
             options.chunk_cache_byte_count =
                 options.chunk_cache_byte_count.max(checkpoint_byte_count);
         }
+        let mut history_files = Some(history_files);
         let open_storage = || {
+            // An attempt that failed has changed files.
+            let files = history_files.take().map_or_else(|| inspect_store(&directory), Ok)?;
             let load_balances = files::create_balance_loader(&settings.accounts, &genesis);
-            let (writer, store) = open_store(&directory, &genesis, load_balances, options)?;
+            let (writer, store) =
+                open_inspected_store(&directory, files, &genesis, load_balances, options)?;
             if let Some(index) = identity.node_id().as_authority() {
                 authority::prepare_logs(&directory, index)?;
             }
@@ -342,7 +349,7 @@ impl Node {
 /// A first start, and the migration of an earlier release's logs, cannot continue without space.
 /// `report_full_disk` runs at the first failure.
 async fn retry_while_disk_full<T>(
-    operation: impl Fn() -> Result<T, StorageError>,
+    mut operation: impl FnMut() -> Result<T, StorageError>,
     report_full_disk: impl FnOnce(),
 ) -> Result<T, StorageError> {
     let mut report_full_disk = Some(report_full_disk);

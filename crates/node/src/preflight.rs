@@ -2,7 +2,7 @@
 
 use std::{io, net::SocketAddr};
 
-use quorumsync_storage::{DataDirectory, EvidenceStore, inspect_store};
+use quorumsync_storage::{DataDirectory, EvidenceStore, HistoryFiles, inspect_store};
 use quorumsync_transport::{TransportError, create_socket};
 
 use crate::{Node, NodeError, authority, files};
@@ -10,19 +10,19 @@ use crate::{Node, NodeError, authority, files};
 pub(crate) fn check_data_directory(
     node: &Node,
     directory: &DataDirectory,
-) -> Result<(), NodeError> {
-    let pruned_through = inspect_store(directory)?;
+) -> Result<HistoryFiles, NodeError> {
+    let files = inspect_store(directory)?;
     EvidenceStore::check_directory(directory)?;
     if node.identity.node_id().is_authority() {
         authority::check_logs(directory)?;
-        if let Some(oldest_checkpoint) = pruned_through.to_oldest_held()
+        if let Some(oldest_checkpoint) = files.get_pruned_through().to_oldest_held()
             && node.settings.archive.is_none()
         {
             let path = node.settings.data_directory.clone();
             return Err(NodeError::PrunedHistory { path, oldest_checkpoint });
         }
     }
-    Ok(())
+    Ok(files)
 }
 
 /// Checks the addresses and the file that the node's tasks use only after the store is open.

@@ -62,19 +62,9 @@ impl DataDirectory {
     /// Fails if any file of `subdirectory` is of another ledger or format version. It writes
     /// nothing, whereas opening a log does.
     pub fn check_envelopes(&self, subdirectory: &str) -> Result<()> {
-        self.check_files(subdirectory, |name| {
-            self.check_envelope(&format!("{subdirectory}/{name}"))
-        })
-    }
-
-    /// Runs `check` on the name of each file of `subdirectory`, and returns the first error.
-    pub(crate) fn check_files(
-        &self,
-        subdirectory: &str,
-        check: impl Fn(&str) -> Result<()> + Sync,
-    ) -> Result<()> {
         let mut names = self.list_directory(subdirectory)?;
         names.retain(|name| !name.ends_with(TEMPORARY_SUFFIX));
+        let check = |name: &String| self.check_envelope(&format!("{subdirectory}/{name}"));
         filter_in_parallel(&names, |name| check(name).map(|()| false)).map(drop)
     }
 

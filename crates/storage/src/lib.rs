@@ -32,9 +32,9 @@ pub use file_system::{
 };
 pub use state_file::{StateFile, Stored};
 pub use store::{
-    Balances, Damage, FlushTarget, HistoryEntry, HistoryPage, LogWriter, MaintenanceStatus,
-    OfflineStore, PageLimit, PastState, Payload, SavedUpdate, ServedChunk, StoreFlusher,
-    StoreOptions, StoreReader, StoreWriter, UpdateLocation, UpdateLookup, UpdateSearch,
-    inspect_store, open_store,
+    Balances, Damage, FlushTarget, HistoryEntry, HistoryFiles, HistoryPage, LogWriter,
+    MaintenanceStatus, OfflineStore, PageLimit, PastState, Payload, SavedUpdate, ServedChunk,
+    StoreFlusher, StoreOptions, StoreReader, StoreWriter, UpdateLocation, UpdateLookup,
+    UpdateSearch, inspect_store, open_inspected_store, open_store,
 };
 pub use wal::{Wal, WalRecord, WalRecovery};

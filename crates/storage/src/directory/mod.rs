@@ -22,7 +22,7 @@ use quorumsync_types::{FORMAT_VERSION, LedgerId};
 use crate::{
     StateFile, StorageError, Stored,
     error::{Result, ignore_disk_full},
-    file_system::{FileIdentity, FileSystem, LockGuard, OpenMode, get_parent},
+    file_system::{FileIdentity, FileSystem, FileVersion, LockGuard, OpenMode, get_parent},
 };
 
 /// An empty envelope, which holds the ledger ID and the format version.
@@ -128,8 +128,16 @@ impl DataDirectory {
     /// Creates the subdirectory `path` if needed, and returns its file names, sorted. It removes
     /// temporary files and syncs the entries, which a crashed process may have left unsynced.
     pub fn open_subdirectory(&self, path: &str) -> Result<Vec<String>> {
+        self.open_listed_subdirectory(path, self.list_directory(path)?)
+    }
+
+    /// Like [`Self::open_subdirectory`], for a caller whose `names` include every temporary file.
+    pub(crate) fn open_listed_subdirectory(
+        &self,
+        path: &str,
+        mut names: Vec<String>,
+    ) -> Result<Vec<String>> {
         self.check_io(path, self.shared.file_system.create_directory(path))?;
-        let mut names = self.list_directory(path)?;
         for name in names.extract_if(.., |name| name.ends_with(TEMPORARY_SUFFIX)) {
             self.remove_file(&format!("{path}/{name}"))?;
         }
@@ -221,6 +229,19 @@ impl DataDirectory {
 
     pub(crate) fn list_directory(&self, path: &str) -> Result<Vec<String>> {
         self.check_io(path, self.shared.file_system.list_directory(path))
+    }
+
+    pub(crate) fn visit_directory(&self, path: &str, mut visit: impl FnMut(&str)) -> Result<()> {
+        self.check_io(path, self.shared.file_system.visit_directory(path, &mut visit))
+    }
+
+    /// Returns `None` if any of the files `names` of `path` is missing or its metadata is unreadable.
+    pub(crate) fn read_versions(
+        &self,
+        path: &str,
+        names: &[String],
+    ) -> Result<Option<Vec<FileVersion>>> {
+        self.check_read(path, self.shared.file_system.read_versions(path, names))
     }
 
     pub(crate) fn remove_numbered_files(

@@ -14,10 +14,11 @@ use bytes::Bytes;
 use quorumsync_types::{BLOCK_SIZE, align_end};
 use rustix::{
     buffer::spare_capacity,
+    fs::{AtFlags, statat},
     io::{pread, pwritev, retry_on_intr},
 };
 
-use super::{File, FileIdentity, FileSystem, LockGuard, OpenMode, get_parent};
+use super::{File, FileIdentity, FileSystem, FileVersion, LockGuard, OpenMode, get_parent};
 
 /// A [`FileSystem`] rooted at a real directory.
 pub struct DiskFileSystem {
@@ -99,6 +100,20 @@ impl FileSystem for DiskFileSystem {
         FileIdentity::read(&self.root.join(path))
     }
 
+    fn read_versions(&self, directory: &str, names: &[String]) -> io::Result<Vec<FileVersion>> {
+        let directory = fs::File::open(self.root.join(directory))?;
+        let read_version = |name| {
+            let status = statat(&directory, name, AtFlags::empty())?;
+            let changed_at_ns = (status.st_ctime as u64).wrapping_mul(1_000_000_000);
+            Ok(FileVersion {
+                inode: status.st_ino,
+                length: status.st_size as u64,
+                changed_at_ns: changed_at_ns.wrapping_add(status.st_ctime_nsec as _),
+            })
+        };
+        names.iter().map(read_version).collect()
+    }
+
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
         fs::rename(self.root.join(from), self.root.join(to))
     }
@@ -116,19 +131,26 @@ impl FileSystem for DiskFileSystem {
     }
 
     fn list_directory(&self, path: &str) -> io::Result<Vec<String>> {
-        let entries = match fs::read_dir(self.root.join(path)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
-            result => result?,
-        };
         let mut names = Vec::new();
-        for entry in entries {
-            let entry = entry?;
-            if !entry.file_type()?.is_dir() {
-                names.extend(entry.file_name().into_string());
-            }
-        }
+        self.visit_directory(path, &mut |name| names.push(name.to_owned()))?;
         names.sort_unstable();
         Ok(names)
+    }
+
+    fn visit_directory(&self, path: &str, visit: &mut dyn FnMut(&str)) -> io::Result<()> {
+        let entries = match fs::read_dir(self.root.join(path)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+            result => result?,
+        };
+        for entry in entries {
+            let entry = entry?;
+            if !entry.file_type()?.is_dir()
+                && let Some(name) = entry.file_name().to_str()
+            {
+                visit(name);
+            }
+        }
+        Ok(())
     }
 
     fn find_root_entry(&self) -> io::Result<Option<String>> {

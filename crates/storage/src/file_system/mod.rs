@@ -10,6 +10,7 @@ mod timed;
 use std::{any::Any, fmt, io, ops::Range, sync::Arc};
 
 pub(crate) use aligned::{BounceBuffer, PaddedPart};
+use borsh::BorshSerialize;
 use bytes::Bytes;
 pub use disk::DiskFileSystem;
 pub use identity::FileIdentity;
@@ -32,6 +33,15 @@ pub enum OpenMode {
     Truncate,
 }
 
+/// Changes when any program writes, truncates, replaces or copies a file, but not when the device
+/// damages it. Unlike the time of modification, no program can set the time of change.
+#[derive(Clone, Copy, Debug, BorshSerialize)]
+pub struct FileVersion {
+    inode: u64,
+    length: u64,
+    changed_at_ns: u64,
+}
+
 /// One node's data directory. `Display` prints its location for error messages.
 ///
 /// Paths are relative to the root and separated by `/`; the root itself is `""`. File content is
@@ -45,6 +55,9 @@ pub trait FileSystem: fmt::Display + Send + Sync {
 
     fn read_identity(&self, path: &str) -> io::Result<FileIdentity>;
 
+    /// Returns the version of each of the files `names` of `directory`, without opening any.
+    fn read_versions(&self, directory: &str, names: &[String]) -> io::Result<Vec<FileVersion>>;
+
     /// Atomically replaces `to` with `from`. Both are in one directory.
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()>;
 
@@ -55,6 +68,11 @@ pub trait FileSystem: fmt::Display + Send + Sync {
 
     /// Returns the names of the files in a directory, sorted. A missing directory has none.
     fn list_directory(&self, path: &str) -> io::Result<Vec<String>>;
+
+    /// Like `list_directory`, in any order and without collecting the names.
+    fn visit_directory(&self, path: &str, visit: &mut dyn FnMut(&str)) -> io::Result<()> {
+        self.list_directory(path).map(|names| names.iter().for_each(|name| visit(name)))
+    }
 
     /// Returns the name of any file or directory under the root; `None` if the root is unused.
     fn find_root_entry(&self) -> io::Result<Option<String>>;

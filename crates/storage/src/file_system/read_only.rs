@@ -2,7 +2,7 @@
 
 use std::{fmt, io, ops::Range, path::Path, sync::Arc};
 
-use super::{DiskFileSystem, File, FileIdentity, FileSystem, LockGuard, OpenMode};
+use super::{DiskFileSystem, File, FileIdentity, FileSystem, FileVersion, LockGuard, OpenMode};
 
 /// A real directory that is neither written nor locked, so it can be on read-only media or belong
 /// to a running node. The clean-up that opening a log implies is skipped, and a write fails.
@@ -36,6 +36,10 @@ impl FileSystem for ReadOnlyFileSystem {
 
     fn read_identity(&self, path: &str) -> io::Result<FileIdentity> {
         self.0.read_identity(path)
+    }
+
+    fn read_versions(&self, directory: &str, names: &[String]) -> io::Result<Vec<FileVersion>> {
+        self.0.read_versions(directory, names)
     }
 
     fn rename_file(&self, _from: &str, _to: &str) -> io::Result<()> {

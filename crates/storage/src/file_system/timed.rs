@@ -11,7 +11,7 @@ use std::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use super::{File, FileIdentity, FileSystem, LockGuard, OpenMode};
+use super::{File, FileIdentity, FileSystem, FileVersion, LockGuard, OpenMode};
 
 const MAX_RECENT_SYNCS: usize = 64;
 const SYNC: &str = "fsync";
@@ -101,6 +101,11 @@ impl<F: FileSystem> FileSystem for TimedFileSystem<F> {
         self.monitor.time_operation("stat", path, || self.inner.read_identity(path))
     }
 
+    fn read_versions(&self, directory: &str, names: &[String]) -> io::Result<Vec<FileVersion>> {
+        self.monitor
+            .time_operation("stat", directory, || self.inner.read_versions(directory, names))
+    }
+
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
         self.monitor.time_operation("rename", from, || self.inner.rename_file(from, to))
     }
@@ -115,6 +120,10 @@ impl<F: FileSystem> FileSystem for TimedFileSystem<F> {
 
     fn list_directory(&self, path: &str) -> io::Result<Vec<String>> {
         self.monitor.time_operation("listing", path, || self.inner.list_directory(path))
+    }
+
+    fn visit_directory(&self, path: &str, visit: &mut dyn FnMut(&str)) -> io::Result<()> {
+        self.monitor.time_operation("listing", path, || self.inner.visit_directory(path, visit))
     }
 
     fn find_root_entry(&self) -> io::Result<Option<String>> {

@@ -22,17 +22,21 @@ use quorumsync_types::{
     Manifest, VerifiedChunk, encode,
 };
 
-use super::{cache::Cache, unsynced_segments::UnsyncedSegments};
+use super::{
+    cache::Cache,
+    history_files::{ChunkSegment, Listing},
+    unsynced_segments::UnsyncedSegments,
+};
 use crate::{
     DataDirectory,
-    directory::{DataFile, format_numbered_path, parse_numbered_names},
+    directory::{DataFile, format_numbered_path},
     envelope::{ENVELOPE_OVERHEAD, FileKind},
     error::Result,
     file_system::{BLOCK_SIZE, BounceBuffer, OpenMode, PaddedPart},
 };
 
 pub(super) const DIRECTORY: &str = "chunks";
-const EXTENSION: &str = "chunks";
+pub(super) const EXTENSION: &str = "chunks";
 const KIND: FileKind = *b"QSCH";
 /// A chunk belongs to the 64 MiB segment in which it starts, and may extend past its end.
 const BLOCKS_PER_SEGMENT: u64 = 16_384;
@@ -151,12 +155,19 @@ pub(super) struct ChunkLog {
 }
 
 impl ChunkLog {
-    pub(super) fn open(directory: &DataDirectory, cache_byte_count: usize) -> Result<Self> {
-        let segments = parse_numbered_names(&directory.open_subdirectory(DIRECTORY)?, EXTENSION);
+    /// Only chunks after `snapshot` can be adopted.
+    pub(super) fn open(
+        directory: &DataDirectory,
+        listing: &Listing<ChunkSegment>,
+        snapshot: &CheckpointHeader,
+        cache_byte_count: usize,
+    ) -> Result<Self> {
+        listing.open_directory(directory)?;
+        let segments = listing.get_files(get_next_segment(snapshot)..u64::MAX);
         Ok(Self {
             directory: directory.clone(),
             initial_segments: Mutex::new(
-                segments.into_iter().map(|segment| (segment, None)).collect(),
+                segments.iter().map(|segment| (segment.0, None)).collect(),
             ),
             pending: Mutex::default(),
             header_lock: Mutex::default(),

@@ -2,9 +2,10 @@
 //!
 //! A copy of a running node has each file from another moment, so no file proves anything about
 //! another one. A log segment therefore carries its own *seal*, which is written once its content
-//! is durable. A start verifies the content of only those segments that lack a valid seal.
+//! is durable. A start verifies the content of only those segments that lack a valid seal, and
+//! reads the seals of only those that [`super::fingerprints`] does not cover.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, ops::Range};
 
 use quorumsync_types::{CheckpointHeader, CheckpointNumber, MAX_WINDOW_MANIFESTS};
 
@@ -12,6 +13,7 @@ use super::{
     Damage, StoreReader,
     chunk_log::{self, ChunkSlot},
     damage::MAX_REPORT_COUNT,
+    fingerprints::Log,
     manifest_log,
     space::may_deallocate_blocks,
 };
@@ -97,8 +99,15 @@ impl CompletenessCheck {
             let Ok(base) = reader.get_index().require_base_header() else { return Ok(false) };
             let manifests = manifest_log::list_segments(base.number, self.last.number);
             let chunks = chunk_log::list_segments(&base, &self.last);
-            self.unadopted.extend(manifests.map(Segment::Manifests));
-            self.unadopted.extend(chunks.map(Segment::Chunks));
+            let fingerprints = reader.shared.fingerprints.lock();
+            let list_changed = |log, segments: Range<u64>| {
+                Vec::from_iter(segments.filter(|&segment| !fingerprints.covers(log, segment)))
+            };
+            self.unadopted.extend(
+                list_changed(Log::Manifests, manifests).into_iter().map(Segment::Manifests),
+            );
+            self.unadopted
+                .extend(list_changed(Log::Chunks, chunks).into_iter().map(Segment::Chunks));
             self.has_listed_segments = true;
         }
         let segment_count = self.unadopted.len().min(ADOPTED_SEGMENTS_PER_STEP);

@@ -34,7 +34,7 @@ use crate::{
 };
 
 pub(super) const DIRECTORY: &str = "manifests";
-const EXTENSION: &str = "manifests";
+pub(super) const EXTENSION: &str = "manifests";
 const KIND: FileKind = *b"QSMF";
 const HEADER_SIZE: usize = ENVELOPE_OVERHEAD + size_of::<u32>();
 const CHECKPOINTS_PER_SEGMENT: u64 = 1024;

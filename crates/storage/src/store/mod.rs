@@ -10,8 +10,10 @@ mod chunk_log;
 mod commit_marker;
 mod completeness;
 mod damage;
+mod fingerprints;
 mod flusher;
 mod history;
+mod history_files;
 mod index;
 mod lone_updates;
 mod manifest_log;
@@ -46,8 +48,10 @@ pub use chunk_log::ServedChunk;
 pub use damage::Damage;
 pub use flusher::{FlushTarget, StoreFlusher};
 pub use history::{HistoryEntry, HistoryPage, PageLimit, SavedUpdate, UpdateSearch};
+pub use history_files::HistoryFiles;
 pub use index::{UpdateLocation, UpdateLookup};
 pub use offline::{OfflineStore, Payload};
+use parking_lot::Mutex;
 pub use past_state::PastState;
 use quorumsync_ledger::LedgerState;
 use quorumsync_types::{CheckpointHeader, CheckpointNumber, Genesis};
@@ -58,6 +62,7 @@ use self::{
     chunk_log::ChunkLog,
     commit_marker::CommitMarker,
     damage::DamageReports,
+    fingerprints::Fingerprints,
     index::{IndexView, RunFiles},
     manifest_log::ManifestLog,
     obsolete_files::ObsoleteFiles,
@@ -113,6 +118,7 @@ struct Shared {
     snapshots: Snapshots,
     snapshot_writer: SnapshotWriter,
     obsolete_files: ObsoleteFiles,
+    fingerprints: Mutex<Fingerprints>,
     pruning_limit: PruningLimit,
     damage: DamageReports,
     background_scrub: BackgroundScrub,
@@ -157,16 +163,13 @@ impl Shared {
     }
 }
 
-/// Returns the checkpoint through which the store in `directory` is pruned, and fails if it is of
-/// another ledger or format version. It writes nothing, whereas [`open_store`] also removes files.
-pub fn inspect_store(directory: &DataDirectory) -> Result<CheckpointNumber> {
+/// Lists the store in `directory`, and fails if any file is of another ledger or format version. It
+/// writes nothing, whereas [`open_store`] also removes files.
+pub fn inspect_store(directory: &DataDirectory) -> Result<HistoryFiles> {
     directory.check_envelope(commit_marker::PATH)?;
-    for subdirectory in [snapshot::DIRECTORY, manifest_log::DIRECTORY, chunk_log::DIRECTORY] {
-        directory.check_envelopes(subdirectory)?;
-    }
-    RunFiles::check_directory(directory)?;
-    let names = directory.list_directory(snapshot::DIRECTORY)?;
-    Ok(CheckpointNumber(snapshot::find_base_number(directory, &names)?.unwrap_or(0)))
+    directory.check_envelopes(snapshot::DIRECTORY)?;
+    let files = HistoryFiles::scan(directory)?;
+    files.check_envelopes(directory).map(|()| files)
 }
 
 /// Opens the store in `directory`, whether it is empty, intact or damaged.
@@ -175,6 +178,18 @@ pub fn inspect_store(directory: &DataDirectory) -> Result<CheckpointNumber> {
 /// damage to the snapshots, and to rebuild an old part of the index.
 pub fn open_store(
     directory: &DataDirectory,
+    genesis: &Genesis,
+    load_genesis_balances: impl Fn() -> io::Result<Vec<u64>> + Send + Sync + 'static,
+    options: StoreOptions,
+) -> Result<(StoreWriter, StoreReader)> {
+    let files = HistoryFiles::scan(directory)?;
+    open_inspected_store(directory, files, genesis, load_genesis_balances, options)
+}
+
+/// Like [`open_store`], without listing again. No file may have changed since [`inspect_store`].
+pub fn open_inspected_store(
+    directory: &DataDirectory,
+    files: HistoryFiles,
     genesis: &Genesis,
     load_genesis_balances: impl Fn() -> io::Result<Vec<u64>> + Send + Sync + 'static,
     options: StoreOptions,
@@ -192,8 +207,9 @@ pub fn open_store(
     } else {
         (base, ManifestLog::open(directory, replay.header.number)?)
     };
-    let run_files = RunFiles::open(directory)?;
-    let runs = run_files.list_runs(&base, &replay.header)?;
+    let has_pruned_files = files.has_files_through(&base);
+    let run_files = RunFiles::open(directory, &files.runs)?;
+    let runs = run_files.list_runs(&base, &replay.header, files.runs.files)?;
     let index =
         Arc::new(IndexView { base, header: replay.header, runs: runs.into(), recent: Vec::new() });
     let shared = Arc::new(Shared {
@@ -201,11 +217,17 @@ pub fn open_store(
         genesis: genesis.clone(),
         options,
         manifests,
-        chunks: ChunkLog::open(directory, options.chunk_cache_byte_count)?,
+        chunks: ChunkLog::open(
+            directory,
+            &files.chunks,
+            &replay.header,
+            options.chunk_cache_byte_count,
+        )?,
         run_files,
         snapshots,
         snapshot_writer: SnapshotWriter::default(),
         obsolete_files: ObsoleteFiles::new(directory),
+        fingerprints: Mutex::new(files.fingerprints),
         pruning_limit: PruningLimit::new(options),
         damage: DamageReports::default(),
         background_scrub: BackgroundScrub::default(),
@@ -218,7 +240,11 @@ pub fn open_store(
     });
     directory.restore_identity()?;
     let reader = StoreReader { shared };
-    pruning::remove_history_through(&reader, base)?;
+    // A removal lists every directory again, which takes seconds after a year.
+    match has_pruned_files {
+        true => pruning::remove_history_through(&reader, base)?,
+        false => space::deallocate_pruned_blocks(&reader, &base)?,
+    }
     // After damage, chunks that follow an incomplete checkpoint may be stored ones.
     if stateless_base.is_none() && !options.has_archive {
         space::remove_chunks_written_ahead(&reader)?;

@@ -11,6 +11,7 @@ use super::{
     base_state::RevertedState,
     chunk_log::{ChunkLog, ChunkSlot},
     commit_marker::read_commit_marker,
+    history_files::Listing,
     index::RunFiles,
     manifest_log::ManifestLog,
     replay::Replay,
@@ -53,7 +54,12 @@ impl OfflineStore {
             snapshots.list_files(..).last().map_or(pruned_through, |file| file.header.number);
         Ok(Self {
             manifests: ManifestLog::open(&directory, newest_snapshot)?,
-            chunks: ChunkLog::open(&directory, 0)?,
+            chunks: ChunkLog::open(
+                &directory,
+                &Listing::read(&directory)?,
+                &genesis.to_header(),
+                0,
+            )?,
             genesis: genesis.clone(),
             snapshots,
             pruned_through,
@@ -157,9 +163,10 @@ impl OfflineStore {
         let number = self.pruned_through;
         let base = self.snapshots.list_files(number..=number).pop();
         let Some((base, oldest)) = base.zip(self.snapshots.load_oldest()?) else { return Ok(None) };
+        let listing = Listing::read(&self.directory)?;
         let (run_files, mut state) =
-            (RunFiles::open(&self.directory)?, RevertedState::new(&oldest));
-        for run in run_files.list_runs(&base.header, &oldest.header)?.iter().rev() {
+            (RunFiles::open(&self.directory, &listing)?, RevertedState::new(&oldest));
+        for run in run_files.list_runs(&base.header, &oldest.header, listing.files)?.iter().rev() {
             state.revert_run(&run_files, run, run.span.first.previous())?;
         }
         state.into_replay(&self.genesis, base.header).map(Some)

@@ -10,6 +10,7 @@ use quorumsync_types::CheckpointHeader;
 
 use super::{
     Published, StoreEditor, StoreReader, chunk_log, commit_marker,
+    history_files::Listing,
     index::{self, IndexView},
     manifest_log,
     replay::Replay,
@@ -44,7 +45,8 @@ pub(super) fn publish_state(
     // The damaged states make space for the new one.
     shared.snapshots.discard_states()?;
     editor.write_snapshot(replay)?;
-    let runs = shared.run_files.list_runs(&base, &header)?;
+    let runs =
+        shared.run_files.list_runs(&base, &header, Listing::read(&shared.directory)?.files)?;
     let last_certified = shared.manifests.find_last_certified(header.number)?;
     let index = IndexView { base, header, runs: runs.into(), recent: Vec::new() };
     let state = replay.state.clone();
@@ -64,6 +66,7 @@ pub(super) fn remove_all_files(reader: &StoreReader) -> Result<()> {
         directory.sync_directory(path)?;
     }
     shared.manifests.unload_all_segments();
+    *shared.fingerprints.lock() = Default::default();
     directory.remove_file(commit_marker::PATH)?;
     directory.sync_directory("")?;
     StoreEditor::new(shared)?.remove_all_snapshots()

@@ -196,6 +196,7 @@ fn a_start_overlaps_the_syncs_of_its_sealed_segments() {
         Shape { checkpoint_count: 24_000, max_update_count: 0, window_length: 250, ..Shape::SMALL };
     let (history, inner) = (History::generate(1, shape), MemoryFileSystem::new(1));
     Node::open_synced(&inner, &history).scrub_and_repair(1).unwrap();
+    inner.corrupt_file("fingerprints", Corruption::Delete).unwrap();
     let thread_ids = Arc::new(Mutex::new(HashSet::new()));
     let shared_ids = thread_ids.clone();
     let directory = open_observed_directory(&inner, &history, move |_, _| {

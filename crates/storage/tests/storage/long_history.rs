@@ -5,7 +5,10 @@ use std::sync::{
     atomic::{AtomicUsize, Ordering},
 };
 
-use quorumsync_storage::{Corruption, MemoryFileSystem, OfflineStore, file_system::OpenMode};
+use quorumsync_storage::{
+    Corruption, FileSystem, MemoryFileSystem, OfflineStore, StorageError, file_system::OpenMode,
+    inspect_store,
+};
 use quorumsync_types::{AccountId, CheckpointNumber};
 
 use crate::{
@@ -51,7 +54,6 @@ fn interleaved_reads_of_two_old_manifest_segments_scan_each_once() {
 }
 
 #[test]
-#[should_panic(expected = "a start opens more files")]
 fn file_operations_of_a_start_do_not_grow_with_the_history() {
     let [short_count, long_count] = [2, 8].map(|segment_count| {
         let history = generate_idle_history(segment_count * CHECKPOINTS_PER_SEGMENT as usize, 128);
@@ -68,6 +70,79 @@ fn file_operations_of_a_start_do_not_grow_with_the_history() {
         take_open_count()
     });
     assert!(long_count <= short_count, "a start opens more files: {short_count}, {long_count}");
+}
+
+/// Returns a store whose four manifest segments and oldest index runs have fingerprints.
+fn create_fingerprinted_disk(history: &History) -> MemoryFileSystem {
+    let disk = MemoryFileSystem::new(1);
+    let mut node = open_with_short_runs(&disk, history);
+    node.sync_all().unwrap();
+    node.scrub_and_repair(2).unwrap();
+    disk
+}
+
+fn open_with_short_runs<'a>(disk: &MemoryFileSystem, history: &'a History) -> Node<'a> {
+    let directory = open_observed_directory(disk, history, |_, _| {});
+    Node::open_with_run_bytes(&directory, history, 32 << 15).unwrap()
+}
+
+/// Returns the number of files that an inspection opens.
+fn inspect_disk(disk: &MemoryFileSystem, history: &History) -> crate::Result<usize> {
+    let (observe_open, take_open_count) = create_open_counter();
+    inspect_store(&open_observed_directory(disk, history, observe_open)).map(|_| take_open_count())
+}
+
+#[test]
+fn start_checks_every_file_that_has_changed_since_its_fingerprint() {
+    let history = generate_idle_history(4 * CHECKPOINTS_PER_SEGMENT as usize, 32);
+    let original = create_fingerprinted_disk(&history);
+    let open_count = inspect_disk(&original, &history).unwrap();
+    assert!(inspect_disk(&original.copy_files(), &history).unwrap() >= open_count + 4 + 60);
+
+    let path = "manifests/000000000001.manifests";
+    for corruption in [None, Some(Corruption::Truncate), Some(Corruption::Delete)] {
+        let disk = create_fingerprinted_disk(&history);
+        let file = disk.open_file(path, OpenMode::Write).unwrap();
+        match corruption {
+            Some(corruption) => disk.corrupt_file(path, corruption).unwrap(),
+            None => file.write_at(file.get_length().unwrap() - 9_000, &[0; 9_000]).unwrap(),
+        }
+        let mut node = open_with_short_runs(&disk, &history);
+        assert!(!node.writer.is_history_complete(), "{corruption:?}");
+        (0..20).for_each(|_| node.scrub_and_repair(1).unwrap());
+        assert!(node.writer.is_history_complete(), "{corruption:?}");
+        drop(node);
+        assert_eq!(inspect_disk(&disk, &history).unwrap(), open_count, "{corruption:?}");
+    }
+
+    let other_history = History::generate(2, Shape::SMALL);
+    let other_disk = MemoryFileSystem::new(2);
+    Node::open_synced(&other_disk, &other_history);
+    for directory in ["manifests", "index"] {
+        let [other_path, path] = [&other_disk, &original]
+            .map(|disk| format!("{directory}/{}", disk.list_directory(directory).unwrap()[0]));
+        let other_file = other_disk.open_file(&other_path, OpenMode::Read).unwrap();
+        let bytes = other_file.read_range(0, other_file.get_length().unwrap() as usize).unwrap();
+        let disk = original.create_backup();
+        disk.open_file(&path, OpenMode::Write).unwrap().write_at(0, &bytes).unwrap();
+        let error = inspect_disk(&disk, &history).unwrap_err();
+        assert!(matches!(error, StorageError::WrongLedger { .. }), "{error}");
+    }
+}
+
+#[test]
+fn damaged_fingerprints_hide_no_gap() {
+    let history = generate_idle_history(4 * CHECKPOINTS_PER_SEGMENT as usize, 32);
+    let disk = create_fingerprinted_disk(&history);
+    disk.corrupt_file("manifests/000000000000.manifests", Corruption::Delete).unwrap();
+    let file = disk.open_file("fingerprints", OpenMode::Write).unwrap();
+    let entry = file.read_range(0, 32).unwrap();
+    for bit in (0..entry.len() * 8).step_by(7) {
+        let mut damaged = entry.clone();
+        damaged[bit / 8] ^= 1 << (bit % 8);
+        file.write_at(0, &damaged).unwrap();
+        assert!(!open_with_short_runs(&disk, &history).writer.is_history_complete(), "bit {bit}");
+    }
 }
 
 /// Syncs 200 index runs and then 2,000, and after each restarts and reads a balance of checkpoint 1.

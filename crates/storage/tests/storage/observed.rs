@@ -4,7 +4,7 @@ use std::{fmt, io, sync::Arc};
 
 use quorumsync_storage::{
     DataDirectory, FileIdentity, FileSystem, MemoryFileSystem,
-    file_system::{File, LockGuard, OpenMode},
+    file_system::{File, FileVersion, LockGuard, OpenMode},
 };
 
 use crate::history::History;
@@ -42,6 +42,10 @@ impl<F: Fn(&str, OpenMode) + Send + Sync> FileSystem for ObservedFileSystem<F> {
 
     fn read_identity(&self, path: &str) -> io::Result<FileIdentity> {
         self.inner.read_identity(path)
+    }
+
+    fn read_versions(&self, directory: &str, names: &[String]) -> io::Result<Vec<FileVersion>> {
+        self.inner.read_versions(directory, names)
     }
 
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {

@@ -130,10 +130,11 @@ fn one_replay_rebuilds_all_runs_that_a_pass_of_the_scrub_finds_damaged() {
     for path in disk.list_files().iter().filter(|path| path.ends_with(".run")).step_by(2).take(3) {
         disk.corrupt_file(path, Corruption::Delete).unwrap();
     }
-    let file_count = disk.list_files().len();
+    let count_files = || disk.list_files().iter().filter(|path| *path != "fingerprints").count();
+    let file_count = count_files();
     load_count.store(0, Ordering::Relaxed);
     node.scrub_and_repair(20).unwrap();
-    assert_eq!((disk.list_files().len(), load_count.load(Ordering::Relaxed)), (file_count + 3, 1));
+    assert_eq!((count_files(), load_count.load(Ordering::Relaxed)), (file_count + 3, 1));
 }
 
 #[test]

@@ -18,6 +18,8 @@ pub(super) enum Modification {
 #[derive(Clone, Default)]
 pub(super) struct Inode {
     pub(super) content: Vec<u8>,
+    /// Rises with each modification, from a value that no other file of the disk has.
+    pub(super) changed_at: u64,
     durable_content: Vec<u8>,
     unsynced: Vec<Modification>,
     /// The last deallocated range, until a modification touches it.
@@ -64,6 +66,7 @@ impl Inode {
             Modification::Truncate { length } => block * BLOCK_SIZE < *length,
         });
         modification.apply(&mut self.content);
+        self.changed_at += 1;
         self.unsynced.push(modification);
     }
 

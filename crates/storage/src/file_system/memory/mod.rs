@@ -14,7 +14,9 @@ use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::{BLOCK_SIZE, File, FileIdentity, FileSystem, LockGuard, OpenMode, get_parent};
+use super::{
+    BLOCK_SIZE, File, FileIdentity, FileSystem, FileVersion, LockGuard, OpenMode, get_parent,
+};
 
 /// What [`MemoryFileSystem::fail_after`] injects.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -246,8 +248,10 @@ impl Disk {
     fn create_inode(&mut self, path: &str) -> io::Result<SharedInode> {
         self.begin_mutation()?;
         self.check_space()?;
+        let mut inode = Inode::default();
+        inode.changed_at = self.mutation_count << 32;
         self.edit_parent(path, |entries| {
-            entries.insert(path.into(), SharedInode::default());
+            entries.insert(path.into(), Arc::new(Mutex::new(inode)));
         })?;
         self.get_inode(path)
     }
@@ -288,6 +292,17 @@ impl FileSystem for MemoryFileSystem {
     fn read_identity(&self, path: &str) -> io::Result<FileIdentity> {
         let disk = self.disk.lock();
         disk.get_inode(path).map(|_| FileIdentity::from_inode(disk.copy_count))
+    }
+
+    fn read_versions(&self, directory: &str, names: &[String]) -> io::Result<Vec<FileVersion>> {
+        let disk = self.disk.lock();
+        let read_version = |name| {
+            let shared = disk.get_inode(&format!("{directory}/{name}"))?;
+            let Inode { content, changed_at, .. } = &*shared.lock();
+            let length = content.len() as u64;
+            Ok(FileVersion { inode: disk.copy_count, length, changed_at_ns: *changed_at })
+        };
+        names.iter().map(read_version).collect()
     }
 
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {

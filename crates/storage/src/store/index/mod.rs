@@ -19,7 +19,7 @@ use quorumsync_ledger::Effects;
 use quorumsync_types::{
     AccountId, CheckpointDigest, CheckpointHeader, CheckpointNumber, Outcome, UpdateId,
 };
-pub(super) use run_files::{DIRECTORY, Run, RunFiles};
+pub(super) use run_files::{DIRECTORY, Run, RunFiles, RunSpan};
 
 use crate::{StorageError, error::Result};
 

@@ -20,7 +20,10 @@ use crate::{
     DataDirectory, StorageError,
     directory::{Caching, Replacement, SyncQueue},
     error::{Result, skip_unavailable},
-    store::cache::Cache,
+    store::{
+        cache::Cache,
+        history_files::{HistoryFile, Listing},
+    },
 };
 
 pub(crate) const DIRECTORY: &str = "index";
@@ -38,24 +41,44 @@ pub(crate) struct RunSpan {
 
 impl RunSpan {
     pub(super) fn format_path(&self) -> String {
-        let Self { first, last, min_timestamp_ms, max_timestamp_ms } = self;
-        format!("{DIRECTORY}/{first:012}-{last:012}-{min_timestamp_ms}-{max_timestamp_ms}{SUFFIX}")
+        format!("{DIRECTORY}/{}", self.format_name())
     }
 
     fn get_end(&self) -> (CheckpointNumber, u64) {
         (self.last, self.max_timestamp_ms)
     }
+}
+
+impl HistoryFile for RunSpan {
+    const DIRECTORY: &str = DIRECTORY;
 
     fn parse_name(name: &str) -> Option<Self> {
-        let fields: Option<Vec<u64>> =
-            name.strip_suffix(SUFFIX)?.split('-').map(|field| field.parse().ok()).collect();
-        let [first, last, min_timestamp_ms, max_timestamp_ms] = fields?.try_into().ok()?;
+        let mut fields = name.strip_suffix(SUFFIX)?.splitn(4, '-');
+        let mut parse_field = || fields.next()?.parse().ok();
         Some(Self {
-            first: CheckpointNumber(first),
-            last: CheckpointNumber(last),
-            min_timestamp_ms,
-            max_timestamp_ms,
+            first: CheckpointNumber(parse_field()?),
+            last: CheckpointNumber(parse_field()?),
+            min_timestamp_ms: parse_field()?,
+            max_timestamp_ms: parse_field()?,
         })
+    }
+
+    fn format_name(&self) -> String {
+        let Self { first, last, min_timestamp_ms, max_timestamp_ms } = self;
+        format!("{first:012}-{last:012}-{min_timestamp_ms}-{max_timestamp_ms}{SUFFIX}")
+    }
+
+    fn get_key(&self) -> u64 {
+        self.first.0
+    }
+
+    fn check_envelope(&self, directory: &DataDirectory) -> Result<()> {
+        if let Some(file) = directory.open_readable(&self.format_path())?
+            && !directory.has_own_envelope(&file, LENGTH_BYTES)?
+        {
+            read_metadata(directory, *self, &file)?;
+        }
+        Ok(())
     }
 }
 
@@ -110,21 +133,8 @@ pub(crate) struct RunFiles {
 }
 
 impl RunFiles {
-    /// Fails if any run is of another ledger or format version. It writes nothing.
-    pub(crate) fn check_directory(directory: &DataDirectory) -> Result<()> {
-        directory.check_files(DIRECTORY, |name| {
-            if let Some(span) = RunSpan::parse_name(name)
-                && let Some(file) = directory.open_readable(&span.format_path())?
-                && !directory.has_own_envelope(&file, LENGTH_BYTES)?
-            {
-                read_metadata(directory, span, &file)?;
-            }
-            Ok(())
-        })
-    }
-
-    pub(crate) fn open(directory: &DataDirectory) -> Result<Self> {
-        directory.open_subdirectory(DIRECTORY)?;
+    pub(crate) fn open(directory: &DataDirectory, listing: &Listing<RunSpan>) -> Result<Self> {
+        listing.open_directory(directory)?;
         Ok(Self {
             directory: directory.clone(),
             metadata: Cache::new(METADATA_CACHE_BYTES),
@@ -136,15 +146,15 @@ impl RunFiles {
     }
 
     /// Returns runs that cover exactly the checkpoints after `base` through `snapshot`, with
-    /// damaged ones in place of missing files. Call it before any run is written.
+    /// damaged ones in place of missing files. `spans` are those of all files, in order.
     pub(crate) fn list_runs(
         &self,
         base: &CheckpointHeader,
         snapshot: &CheckpointHeader,
+        mut spans: Vec<RunSpan>,
     ) -> Result<Vec<Arc<Run>>> {
-        let names = self.directory.list_directory(DIRECTORY)?;
-        let spans = names.iter().filter_map(|name| RunSpan::parse_name(name));
-        let (spans, unreplayed): (Vec<_>, _) = spans.partition(|span| span.last <= snapshot.number);
+        *self.removed_through.lock() = base.number;
+        let unreplayed = spans.extract_if(.., |span| span.last > snapshot.number).collect();
         let (mut runs, mut end) = (Vec::new(), (base.number, base.timestamp_ms));
         // Pruned runs are left to `release_through`.
         for span in spans.into_iter().filter(|span| span.last > base.number) {

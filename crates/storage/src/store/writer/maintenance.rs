@@ -9,6 +9,7 @@ use crate::{
         StoreReader,
         base_state::BaseRestorer,
         completeness::{CompletenessCheck, seal_segments},
+        fingerprints::record_fingerprints,
         pruning,
         rebuild::IndexRebuilder,
         scrub::Scrubber,
@@ -124,6 +125,7 @@ impl Maintenance {
         {
             let sealed = seal_segments(reader, &self.sealed);
             ignore_disk_full(sealed.map(|header| self.sealed = header))?;
+            record_fingerprints(reader, &self.sealed)?;
         }
         if self.completeness.run_step(reader)?
             || self.base_restorer.run_step(reader, &mut self.rebuilder)?
