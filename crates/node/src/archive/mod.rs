@@ -69,7 +69,7 @@ pub(crate) fn start(
         starts_from_snapshot: settings.storage.start_from_snapshot,
         scrub_bytes_per_second: u64::from(archive.scrub_mbit_s.get()) * BYTES_PER_MBIT,
     };
-    let source = AuthoritySource::new(context.clone(), reply_filter);
+    let source = AuthoritySource::new(context, reply_filter);
     let mut backfill = Backfill::new(objects.clone(), options.clone(), source);
     let (progress, backfill_store) = (handle.progress.clone(), store.clone());
     let (check_interval, refill_rate) =

@@ -3,6 +3,9 @@
 //! The sync machine requests only what its store may hold, so these requests and their replies
 //! bypass it.
 
+#[cfg(test)]
+mod tests;
+
 use std::{
     collections::VecDeque,
     sync::{Arc, mpsc},
@@ -12,12 +15,13 @@ use std::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 use quorumsync_archive::HistorySource;
-use quorumsync_transport::Inbound;
+use quorumsync_transport::{Inbound, Outbound};
 use quorumsync_types::{
-    CheckpointNumber, ChunkDigest, DataRequest, Envelope, HeaderRange, Lease, MAX_WINDOW_MANIFESTS,
-    Manifest, ManifestWindow, Message, NetworkEvent, NodeId, SyncMessage, compute_outcomes_root,
-    encode,
+    CheckpointNumber, ChunkDigest, DataRequest, Envelope, EraTable, HeaderRange, Lease,
+    MAX_WINDOW_MANIFESTS, Manifest, ManifestWindow, Message, NetworkEvent, NodeId, SyncMessage,
+    compute_outcomes_root, encode,
 };
+use quorumsync_wire::Codec;
 use rand::seq::SliceRandom;
 
 use crate::NodeContext;
@@ -99,7 +103,10 @@ fn create_window_request(first: CheckpointNumber) -> DataRequest {
 
 /// Asks the authority that has answered fastest, and each of the others in turn if that fails.
 pub(super) struct AuthoritySource {
-    context: Arc<NodeContext>,
+    own_id: NodeId,
+    eras: Arc<EraTable>,
+    codec: Codec,
+    outbound: Arc<dyn Outbound>,
     filter: Arc<ReplyFilter>,
     /// The time that the last reply of each other authority took. A failure counts as a timeout.
     latencies: Vec<(NodeId, Duration)>,
@@ -114,14 +121,21 @@ struct Attempts<T> {
 }
 
 impl AuthoritySource {
-    pub fn new(context: Arc<NodeContext>, filter: Arc<ReplyFilter>) -> Self {
-        Self { context, filter, latencies: Vec::new() }
+    pub fn new(context: &NodeContext, filter: Arc<ReplyFilter>) -> Self {
+        Self {
+            own_id: context.identity.node_id(),
+            eras: context.eras.clone(),
+            codec: context.codec.clone(),
+            outbound: context.outbound.clone(),
+            filter,
+            latencies: Vec::new(),
+        }
     }
 
     /// Follows the committee of the newest era.
     fn update_peers(&mut self) {
-        let authorities = self.context.eras.get_committee().indexes().map(NodeId::from);
-        let others = authorities.filter(|&id| id != self.context.identity.node_id());
+        let authorities = self.eras.get_committee().indexes().map(NodeId::from);
+        let others = authorities.filter(|&id| id != self.own_id);
         let find_entry = |id| self.latencies.iter().copied().find(|&(other, _)| other == id);
         self.latencies = others.map(|id| find_entry(id).unwrap_or((id, UNKNOWN_LATENCY))).collect();
         self.latencies.shuffle(&mut rand::rng());
@@ -152,7 +166,7 @@ impl AuthoritySource {
                 let open = OpenRequest { peer, request: request.clone(), index, sent_at, replies };
                 self.filter.open_requests.lock().push(open);
                 let message = Message::Sync(SyncMessage::Request(request.clone()));
-                self.context.outbound.send(peer, message, Lease::default());
+                self.outbound.send(peer, message, Lease::default());
             }
             let (index, reply) = self.wait_for_reply(&replies);
             let Attempts { peers, sent_at, output } = &mut attempts[index];
@@ -172,7 +186,7 @@ impl AuthoritySource {
 
     /// Anchors every checkpoint of a closed era at which a window from `first` can end.
     fn fetch_anchors(&mut self, first: CheckpointNumber) -> Option<()> {
-        let eras = self.context.eras.clone();
+        let eras = self.eras.clone();
         let numbers = first..=CheckpointNumber(first.0 + MAX_WINDOW_MANIFESTS as u64 - 1);
         while let Some(range) = eras.list_missing_headers(numbers.clone(), 1).pop() {
             self.fetch_batch(&[DataRequest::Headers(range)], |_, reply| match reply {
@@ -211,12 +225,12 @@ impl AuthoritySource {
 
 impl HistorySource for AuthoritySource {
     fn fetch_window(&mut self, first: CheckpointNumber) -> Option<ManifestWindow> {
-        let context = self.context.clone();
+        let eras = self.eras.clone();
         self.fetch_anchors(first)?;
         let verify_reply = |_, reply| match reply {
             SyncMessage::Window(window) => {
-                let header = window.clone().verify(&context.eras).ok()?.certificate().header;
-                context.eras.verify_anchor(&header).is_ok().then_some(*window)
+                let header = window.clone().verify(&eras).ok()?.certificate().header;
+                eras.verify_anchor(&header).is_ok().then_some(*window)
             }
             _ => None,
         };
@@ -230,7 +244,7 @@ impl HistorySource for AuthoritySource {
             requests.push(DataRequest::Outcomes { checkpoint: manifest.header.number });
             owners.resize(requests.len(), manifest);
         }
-        let codec = self.context.codec.clone();
+        let codec = self.codec.clone();
         // A reply has the kind and the position of its request.
         let verify_reply = |index: usize, reply| match reply {
             SyncMessage::Chunk(reply) => {
