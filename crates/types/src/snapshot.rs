@@ -3,7 +3,7 @@
 //! A balance part is a subtree of the balance column's BLAKE3 tree. A part of either key column is a
 //! segment of its hash chain, preceded by the digest that it extends, so those verify from last to first.
 
-use std::{collections::BTreeMap, fmt, ops::Range};
+use std::{collections::BTreeMap, fmt, ops::Range, thread};
 
 use blake3::hazmat::{ChainingValue, Mode, merge_subtrees_non_root, merge_subtrees_root};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -11,13 +11,15 @@ use bytes::Bytes;
 
 use crate::{
     CheckpointHeader, CheckpointProof, Digest, Domain, EraTable, Genesis, InvalidData, KeyColumns,
-    KeyDigests, KeyRotation, MAX_CHUNK_BYTES, PublicKey, compute_state_root, hash_at_offset,
-    require_match,
+    KeyDigests, KeyRotation, MAX_CHUNK_BYTES, PublicKey, allocate_column, compute_state_root,
+    hash_at_offset, require_match,
 };
 
 const PART_BYTES: usize = MAX_CHUNK_BYTES;
 /// Far more than any node can hold, and few enough that each part has an index.
 const MAX_ROTATION_COUNT: u64 = 1 << 40;
+const COPY_THREAD_COUNT: usize = 8;
+const MIN_PARTS_PER_THREAD: usize = 64;
 const MODE: Mode<'static> = Mode::KeyedHash(Domain::BALANCES.key());
 
 /// Names up to 256 KiB of one column by its index.
@@ -276,11 +278,21 @@ impl Snapshot {
         &self.checkpoint
     }
 
+    /// The first touch of the column's pages costs more than the copy, and divides between threads.
     pub fn to_balances(&self) -> Vec<u64> {
-        let mut balances = Vec::with_capacity(self.header().account_count as usize);
-        for (_, bytes) in self.parts.range(..SnapshotPart::OpenedKeys(0)) {
-            balances.extend(bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes));
-        }
+        let mut balances = allocate_column(self.header().account_count as usize);
+        let targets = bytemuck::cast_slice_mut::<u64, u8>(&mut balances).chunks_mut(PART_BYTES);
+        let mut copies = Vec::from_iter(targets.zip(self.parts.values()));
+        let copy_parts = |copies: &mut [(&mut [u8], &Bytes)]| {
+            copies.iter_mut().for_each(|(target, bytes)| target.copy_from_slice(bytes));
+        };
+        let share_length = copies.len().div_ceil(COPY_THREAD_COUNT).max(MIN_PARTS_PER_THREAD);
+        let mut shares = copies.chunks_mut(share_length);
+        let own_share = shares.next().unwrap_or_default();
+        thread::scope(|scope| {
+            shares.for_each(|share| drop(scope.spawn(move || copy_parts(share))));
+            copy_parts(own_share);
+        });
         balances
     }
 

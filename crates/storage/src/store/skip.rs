@@ -36,6 +36,7 @@ pub(super) fn publish_base(reader: &StoreReader, replay: &Replay) -> Result<()> 
         }
         result => result?,
     }
+    tracing::info!(checkpoint = %header.number, "stored the snapshot");
     let index = IndexView { base: header, header, runs: Arc::default(), recent: Vec::new() };
     let state = replay.state.clone();
     let mut published = editor.lock_published();
