@@ -58,3 +58,6 @@ impl UpdatePadding {
         frame.batches.iter().map(|batch| self.0 * batch.updates.len()).sum()
     }
 }
+
+/// The static peer that stands for an archive. No mirror has this number.
+pub const ARCHIVE_PEER_ID: MirrorId = MirrorId(u32::MAX);

@@ -47,7 +47,7 @@ mod timers;
 mod tuning;
 mod verification;
 
-pub use config::{SyncConfig, UpdatePadding};
+pub use config::{ARCHIVE_PEER_ID, SyncConfig, UpdatePadding};
 pub use continuity::is_pause;
 pub use freshness::{NonceGenerator, ProvenNonces};
 pub use interface::*;

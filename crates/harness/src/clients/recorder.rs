@@ -155,6 +155,7 @@ impl Recorder {
             total: counters.update_bytes,
             from_authorities: counters.update_bytes_from_authorities,
             from_other_zones: counters.update_bytes_from_other_zones,
+            from_archive: status.source_archive.as_ref().map_or(0, |it| it.counters.bytes_read),
             by_audit: counters.update_bytes_by_audit,
         };
         self.observe_checkpoint(stored_through.max(watermark.unwrap_or_default()));

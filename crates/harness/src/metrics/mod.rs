@@ -203,6 +203,9 @@ impl<'a> Metrics<'a> {
             Metric::AuthorityByteShare => {
                 resources::compute_byte_share(record, scope, |bytes| bytes.from_authorities)
             }
+            Metric::ArchiveByteShare => {
+                resources::compute_byte_share(record, scope, |bytes| bytes.from_archive)
+            }
             Metric::CrossZoneByteShare => {
                 resources::compute_byte_share(record, scope, |bytes| bytes.from_other_zones)
             }

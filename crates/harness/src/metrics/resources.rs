@@ -44,6 +44,7 @@ pub(super) fn list_increments<'a>(
             total: received.total - base.total,
             from_authorities: received.from_authorities.saturating_sub(base.from_authorities),
             from_other_zones: received.from_other_zones.saturating_sub(base.from_other_zones),
+            from_archive: received.from_archive.saturating_sub(base.from_archive),
             by_audit: received.by_audit.saturating_sub(base.by_audit),
         };
         (status, increment)

@@ -158,6 +158,8 @@ pub struct ReceivedBytes {
     pub total: u64,
     pub from_authorities: u64,
     pub from_other_zones: u64,
+    /// A part of `from_other_zones`, with duplicates.
+    pub from_archive: u64,
     pub by_audit: u64,
 }
 

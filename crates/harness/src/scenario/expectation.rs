@@ -52,6 +52,7 @@ pub enum Metric {
     CatchUpCpuUsPerUpdate,
     LinkByteShare,
     HandoverPauseMaxMs,
+    ArchiveByteShare,
 }
 
 impl Metric {

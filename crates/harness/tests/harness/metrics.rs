@@ -229,8 +229,12 @@ fn checkpoint_gap_includes_a_stall_at_the_end() {
 fn byte_shares_allow_for_counters_that_restart() {
     let mut fixture = create_outage("");
     for (time_s, total, from_authorities) in [(4.0, 100, 100), (15.0, 200, 100), (16.0, 400, 100)] {
-        fixture.add_status(time_s, None).received =
-            ReceivedBytes { total, from_authorities, from_other_zones: total / 2, by_audit: 0 };
+        fixture.add_status(time_s, None).received = ReceivedBytes {
+            total,
+            from_authorities,
+            from_other_zones: total / 2,
+            ..Default::default()
+        };
     }
     assert_eq!(compute_metric(&mut fixture, "authority_byte_share", ""), Some(0.4));
     assert_eq!(compute_metric(&mut fixture, "authority_byte_share", "from_s = 10"), Some(0.25));

@@ -16,9 +16,9 @@ use std::{
 pub(crate) use authorities::ReplyFilter;
 pub(crate) use history::{History, HistoryError, HistoryResult};
 use parking_lot::Mutex;
-pub use peer::ARCHIVE_PEER_ID;
 pub(crate) use peer::ArchivePeer;
 use quorumsync_archive::{ArchiveProgress, Archiver, ArchiverOptions, Backfill, Objects};
+pub use quorumsync_sync::ARCHIVE_PEER_ID;
 use quorumsync_types::{ArchiveStatus, CheckpointHeader, Problem, ProblemKind};
 pub use settings::{ArchiveAddress, ArchiveSettings};
 pub use source::ArchiveSource;

@@ -7,11 +7,12 @@ use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use quorumsync_storage::StoreReader;
+use quorumsync_sync::ARCHIVE_PEER_ID;
 use quorumsync_transport::{Inbound, Outbound};
 use quorumsync_types::{
     CheckpointNumber, ChunkReply, DataClaim, DataRequest, Envelope, Holdings, Identity, Lane,
-    Lease, Message, MirrorId, NetworkEvent, NodeId, PollReply, SignedClaim, SourceArchiveStatus,
-    SyncMessage, encoded_len, read_unix_ms,
+    Lease, Message, NetworkEvent, NodeId, PollReply, SignedClaim, SourceArchiveStatus, SyncMessage,
+    encoded_len, read_unix_ms,
 };
 use quorumsync_wire::Codec;
 use tokio::sync::Semaphore;
@@ -19,8 +20,6 @@ use tokio::sync::Semaphore;
 use super::ArchiveSource;
 use crate::{NodeError, task::spawn_periodic_thread};
 
-/// No mirror with this number can be a peer of a node that reads an archive.
-pub const ARCHIVE_PEER_ID: MirrorId = MirrorId(u32::MAX);
 /// 16 MiB per round trip, which fills 1 Gbit/s at 130 ms.
 const MAX_RUNNING_READ_COUNT: usize = 64;
 const LISTING_INTERVAL: Duration = Duration::from_secs(10);

@@ -206,7 +206,7 @@ impl Fetcher {
 
     /// Summarizes the requests for a log.
     pub fn describe_pipelines(&self, state: &State) -> String {
-        let classes = [Class::Zone, Class::Seed, Class::Remote, Class::Authority];
+        let classes = [Class::Zone, Class::Seed, Class::Remote, Class::Archive, Class::Authority];
         let peer_counts = classes.map(|class| {
             state
                 .list_usable_peers()

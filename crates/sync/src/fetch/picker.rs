@@ -198,7 +198,7 @@ impl Picker {
     ) -> Option<Duration> {
         let (now, mut deadline) = (round.state.now(), None);
         let mut imports = round.missing.unrequested().clone();
-        let classes = [Class::Zone, Class::Seed, Class::Remote, Class::Authority];
+        let classes = [Class::Zone, Class::Seed, Class::Remote, Class::Archive, Class::Authority];
         for &[cheaper, class] in classes[..=last_class as usize].array_windows() {
             let importers = round.find_importers(class, self.had_deficit);
             self.importers[class as usize] = importers;

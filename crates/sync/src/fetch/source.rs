@@ -6,6 +6,7 @@ use quorumsync_types::{DataRequest, MAX_CHUNK_BYTES};
 use strum::EnumCount;
 
 use crate::{
+    ARCHIVE_PEER_ID,
     estimator::Estimator,
     peers::Peer,
     progress::{Progress, is_recent},
@@ -27,6 +28,8 @@ pub(super) enum Class {
     /// A mirror in the zone that is far ahead, and so gains nothing in return.
     Seed,
     Remote,
+    /// Each read is billed, so it supplies only what no mirror offers.
+    Archive,
     Authority,
 }
 
@@ -35,6 +38,8 @@ impl Class {
         let lead = peer.stored_through.0.saturating_sub(progress.get_download_base().0);
         if peer.id.is_authority() {
             Self::Authority
+        } else if peer.id == ARCHIVE_PEER_ID.into() {
+            Self::Archive
         } else if !peer.is_in_zone {
             Self::Remote
         } else if progress.is_lagging()
@@ -50,7 +55,7 @@ impl Class {
     pub fn to_cost(self, latency: Duration) -> Duration {
         latency.mul_f64(match self {
             Self::Zone => 1.0,
-            Self::Seed | Self::Remote => TUNING.remote_cost_factor,
+            Self::Seed | Self::Remote | Self::Archive => TUNING.remote_cost_factor,
             Self::Authority => 2.0 * TUNING.remote_cost_factor,
         })
     }

@@ -85,10 +85,10 @@ fn every_item_arrives_with_no_repeated_request_and_no_leaked_bytes() {
             fetcher.missing.is_empty() && fetcher.requests.iter().next().is_none(),
             "seed {seed}"
         );
-        let classes = [Class::Zone, Class::Seed, Class::Remote, Class::Authority];
+        let classes = [Class::Zone, Class::Seed, Class::Remote, Class::Archive, Class::Authority];
         assert_eq!(
             classes.map(|class| fetcher.requests.get_class_bytes(class)),
-            [0; 4],
+            [0; 5],
             "seed {seed}"
         );
         assert_eq!(fetcher.requests.link().get_in_flight_bytes(), 0, "seed {seed}");
