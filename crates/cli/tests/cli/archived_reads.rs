@@ -1,6 +1,6 @@
 //! Clients' reads of checkpoints that a mirror holds only in its archive.
 
-use std::{fs, path::PathBuf};
+use std::{fs, path::{Path, PathBuf}};
 
 use quorumsync_client::{Client, api::*};
 use quorumsync_types::{testing::TestLedger, *};
@@ -58,6 +58,12 @@ async fn fetch_history(
             return entries;
         }
         query.cursor = Some(page.next);
+    }
+}
+
+fn remove_segments(path: &Path) {
+    for entry in fs::read_dir(path.join("segments/00000000")).unwrap() {
+        let _ = fs::remove_file(entry.unwrap().path());
     }
 }
 
@@ -138,8 +144,7 @@ async fn pruned_balances_and_account_histories_equal_those_of_a_mirror_with_all_
 
     // A lost segment is never taken for one without entries.
     processes.kill_nodes(&[AUTHORITY]).await;
-    let segments = fs::read_dir(path.join("segments/00000000")).unwrap();
-    fs::remove_file(segments.map(|entry| entry.unwrap().path()).min().unwrap()).unwrap();
+    remove_segments(&path);
     let url = &processes.urls[&MIRROR];
     assert_eq!(fetch_status_code(url, "/v1/accounts/99/history?at_least=1").await, Some(410));
 }
@@ -203,9 +208,7 @@ async fn pruned_mirror_answers_from_its_archive_like_one_with_all_history() {
     let (url, route) = (processes.urls[&MIRROR].clone(), format!("/v1/updates/{saved_id}"));
     let before = mirror.get_status().await.unwrap().http.counters;
     processes.kill_nodes(&[AUTHORITY]).await;
-    for entry in fs::read_dir(path.join("segments/00000000")).unwrap() {
-        let _ = fs::remove_file(entry.unwrap().path());
-    }
+    remove_segments(&path);
     let route = format!("{route}?at_least=1");
     assert_eq!(fetch_status_code(&url, &route).await, Some(410));
     let after = mirror.get_status().await.unwrap().http.counters;
