@@ -1,6 +1,9 @@
 //! Clients' reads of checkpoints that a mirror holds only in its archive.
 
-use std::{fs, path::{Path, PathBuf}};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
 
 use quorumsync_client::{Client, api::*};
 use quorumsync_types::{testing::TestLedger, *};

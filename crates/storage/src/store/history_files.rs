@@ -38,6 +38,10 @@ pub(super) type ManifestSegment = Segment<false>;
 
 impl<const IS_CHUNKS: bool> Segment<IS_CHUNKS> {
     const EXTENSION: &str = if IS_CHUNKS { chunk_log::EXTENSION } else { manifest_log::EXTENSION };
+
+    fn list_range(keys: Range<u64>) -> Vec<Self> {
+        keys.map(Self).collect()
+    }
 }
 
 impl<const IS_CHUNKS: bool> HistoryFile for Segment<IS_CHUNKS> {
@@ -108,16 +112,25 @@ impl HistoryFiles {
         let names = directory.list_directory(snapshot::DIRECTORY)?;
         let base = CheckpointNumber(snapshot::find_base_number(directory, &names)?.unwrap_or(0));
         let stored = Fingerprints::load(directory)?;
-        let (chunks, others) = thread::scope(|scope| {
-            let chunks = scope.spawn(|| scan_log(directory, &stored, Log::Chunks, base));
-            let others = scan_log(directory, &stored, Log::Manifests, base).and_then(|manifests| {
-                Ok((manifests, scan_log(directory, &stored, Log::Index, base)?))
-            });
-            (chunks.join().expect("a listing panicked"), others)
-        });
-        let (chunks, (manifests, runs)) = (chunks?, others?);
-        let fingerprints = stored.without_entries([chunks.1, manifests.1, runs.1].concat());
-        let (manifests, chunks, runs) = (manifests.0, chunks.0, runs.0);
+        // A listing takes one thread, and the names of covered segments are known without it.
+        let (chunks, manifests, runs, outdated) = thread::scope(|scope| {
+            let chunks = scope.spawn(|| Listing::read(directory));
+            let runs = scope.spawn(|| Listing::<RunSpan>::read(directory));
+            let mut outdated =
+                stored.find_outdated(directory, Log::Chunks, base, ChunkSegment::list_range)?;
+            outdated.extend(stored.find_outdated(
+                directory,
+                Log::Manifests,
+                base,
+                ManifestSegment::list_range,
+            )?);
+            let manifests = Listing::read(directory)?;
+            let runs = runs.join().expect("a listing panicked")?;
+            let list_runs = |keys| runs.get_files(keys).to_vec();
+            outdated.extend(stored.find_outdated(directory, Log::Index, base, list_runs)?);
+            Result::Ok((chunks.join().expect("a listing panicked")?, manifests, runs, outdated))
+        })?;
+        let fingerprints = stored.without_entries(outdated);
         Ok(Self { pruned_through: base, manifests, chunks, runs, fingerprints })
     }
 
@@ -138,16 +151,4 @@ impl HistoryFiles {
             || !self.chunks.get_files(0..chunk_log::get_next_segment(base)).is_empty()
             || !self.runs.get_files(0..base.number.next().0).is_empty()
     }
-}
-
-/// Also returns the indexes of the entries of `stored` that no longer hold for `log`.
-fn scan_log<F: HistoryFile>(
-    directory: &DataDirectory,
-    stored: &Fingerprints,
-    log: Log,
-    base: CheckpointNumber,
-) -> Result<(Listing<F>, Vec<usize>)> {
-    let listing = Listing::read(directory)?;
-    let outdated = stored.find_outdated(directory, log, &listing, base)?;
-    Ok((listing, outdated))
 }

@@ -70,7 +70,7 @@ fn create_store(root: &Path, directory: &DataDirectory, ledger: &TestLedger) {
 }
 
 #[test]
-#[ignore = "creates eight million files in the directory YEAR_STORE, unless that exists"]
+#[ignore = "creates eight million files in the directory YEAR_STORE"]
 fn measure_start_with_a_year_of_files() {
     let (root, ledger) = (env::var("YEAR_STORE").unwrap(), TestLedger::new(1, 1, 100));
     let (root, is_new) = (Path::new(&root), !Path::new(&root).exists());
@@ -91,9 +91,6 @@ fn measure_start_with_a_year_of_files() {
         writer.is_history_complete()
     };
     assert!((0..3).all(|_| measure_start()));
-    // An added name changes a group like a removed one, and can be undone.
-    let path = root.join("chunks/1234567.chunks");
-    fs::write(&path, []).unwrap();
-    assert!(!measure_start(), "the start skipped a group that has changed");
-    fs::remove_file(path).unwrap();
+    fs::remove_file(root.join("chunks/000001234567.chunks")).unwrap();
+    assert!(!measure_start(), "the start missed a gap");
 }

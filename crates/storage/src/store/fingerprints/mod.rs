@@ -1,7 +1,7 @@
 //! Spares a start from opening the files that a node has checked, and that nothing has changed since.
 //!
 //! An entry covers a group of files, and holds the sum of the hashes of their names and
-//! [`crate::file_system::FileVersion`]s. Any missing, added, written or copied file changes that sum,
+//! [`crate::file_system::FileVersion`]s. Any missing, written or copied file changes that sum,
 //! and the start then checks the whole group. So does damage to the entry, which is why the file
 //! needs neither an envelope nor a sync.
 
@@ -15,7 +15,7 @@ use quorumsync_types::{BLOCK_SIZE, CheckpointHeader, CheckpointNumber, encode};
 
 use super::{
     StoreReader, chunk_log,
-    history_files::{ChunkSegment, HistoryFile, Listing, ManifestSegment, Segment},
+    history_files::{ChunkSegment, HistoryFile, ManifestSegment, Segment},
     manifest_log,
     space::may_deallocate_blocks,
 };
@@ -101,13 +101,13 @@ impl Fingerprints {
         Ok(Self { entries: entries.collect(), stalled: Vec::new() })
     }
 
-    /// Returns the indexes of the entries of `log` that do not match the files in `listing`.
+    /// Returns the indexes of the entries of `log` that do not match. `list_files` takes keys.
     pub(super) fn find_outdated<F: HistoryFile>(
         &self,
         directory: &DataDirectory,
         log: Log,
-        listing: &Listing<F>,
         base: CheckpointNumber,
+        list_files: impl Fn(Range<u64>) -> Vec<F> + Sync,
     ) -> Result<Vec<usize>> {
         let mut indexes = Vec::from_iter((log as usize..self.entries.len()).step_by(LOG_COUNT));
         indexes.retain(|&index| self.entries[index].start < self.entries[index].end);
@@ -118,7 +118,7 @@ impl Fingerprints {
             {
                 return Ok(true);
             }
-            let sum = hash_files(directory, listing.get_files(start..end))?;
+            let sum = hash_files(directory, &list_files(start..end))?;
             Ok(sum != Some(entry.sum.wrapping_sub(entry.hash_fields(directory))))
         };
         Ok(filter_in_parallel(&indexes, is_outdated)?.into_iter().copied().collect())
