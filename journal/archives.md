@@ -111,7 +111,7 @@ A replacement advertises all history, and refuses what it lacks. Mirrors then re
 
 ## An archive as a source
 
-The scheduler already shards imports from other zones, paces sources and replaces slow ones. So the archive appears to it as a static mirror of another zone, through a
+The scheduler already shards imports from other zones, paces sources and replaces slow ones. So the archive appears to it as a static peer, whose class is between other zones and authorities, through a
 wrapper of the node's outbound side. A second downloader beside the scheduler would have competed with it for the link, and known nothing of the zone.
 
 ## Measurements
@@ -134,9 +134,15 @@ Release build, on a 32-core machine that other work loaded to 35 to 80 runnable 
 | The same with 310 MB | 1.9 | 13.6 s |
 | The same, and the archive is not asked to fill an idle link; two runs | 2.1, 2.1 | 15.5, 14.1 s |
 
-I guessed that the duplicates come from the picker's rule that fills an idle link from other zones. Excluding the archive from it gained nothing, so that change was dropped.
-Untested suspects are the slack in each importer's budget, and the steps after which a further mirror imports the same chunk. The first row shows that
-a source off the mirror's link makes the link look idle. A directory on a shared volume is such a source.
+Those figures count all bytes from other zones, and so also what the two zones traded with each other. That is why excluding the archive from the rule that fills an idle
+link seemed to gain nothing. `archive_byte_share` counts the archive alone. With 320 MB in updates of 4 KiB, one run each:
+
+| The median mirror's share from the archive, times the mirrors of a zone | As a mirror of another zone | As a class of its own |
+|---|---|---|
+| Two zones of eight | 1.47 | 0.51 |
+| One zone of twelve | 1.00 | 0.90 |
+
+The time to catch up did not change. Authorities supplied 0.4 to 5% of the bytes in these runs. A zone that is larger than a peer set was not tested; its mirrors share ranks, so expect more copies.
 
 A lone mirror received 922 to 954 Mbit/s on a quiet machine, and was current after 8.7 to 9.1 s against a floor of 8.4 s. It got 578 Mbit/s while 130 threads competed for 32 cores.
 
@@ -147,6 +153,25 @@ cache, four starts found the one missing segment after 3.5, 3.0, 3.6 and 2.1 s, 
 
 ## The live peak
 
-On a quiet 32-core machine, the load generator, one authority and one mirror sustained 100,000 updates/s, so 150,000 cannot be tested live on one machine.
-Without archives, in memory, visibility p99 was 1,644 to 1,697 ms at that rate, and 1,565 to 1,637 ms at 80,000 behind the proxy. The runs with archives
-ran too, but my filter of their output dropped the results. They have to be repeated.
+docs/archives.md has the figures. A directory cost nothing measurable: the medians of p99 were 2,419 and 2,438 ms, and a mirror used 0.13 cores more. One more pair, on a host that stole 2 to 3 cores,
+gave 4,001 against 2,651 ms at 140,000 saved a second, and one at 100,000 a second 1,716 against 1,657 ms. The scenarios' limit of 1,000 ms is missed without archives too.
+
+The bucket first seemed unable to keep up, with a lag of 12 to 20 s. The cause was the server: a new SeaweedFS delays writes for 15 s, even after it has assigned a first file ID. That voided
+the runs on a quiet machine. In the one that archived at all, for its last third, p99 was 1,587 against 1,583 ms. The valid runs shared an overloaded machine with the server, so their rise of 11 and 42% may be CPU contention.
+
+## A skip with 100 million accounts
+
+| Phase in `skip.toml` | Measured, s | Least |
+|---|---|---|
+| The start, which loads a state that the skip discards | 1.4 | |
+| The snapshot of 800 MB | 13.5 | 7 |
+| Copying, hashing and writing it, to new pages of a memory file system | 4.1 | about 1 |
+| The rest of the log | 7 | 0 |
+
+The four mirrors sent 50 Mbit/s each and shared the uplinks of two survivors. The picker shards imports from seeds only if the herd is more than twice as large as they are many, or has had a deficit.
+The simulator's miss has other causes. It charges 53 ns per account for a start and again for storing the snapshot, where this run took 14 and 41, and its link is idle for 5 s of the second because the store's queue is full.
+Not built: a start that loads no state before it knows whether it skips, and a queue that grows by the snapshot's size. The copy now uses eight threads; its gain was not measured alone.
+
+## Wrong data during a refill
+
+`authorities/tests.rs` alters chunks, outcomes, manifests and certificates in seven ways, and found no bug. A refill keeps no evidence against the sender.

@@ -15,14 +15,22 @@ place while the node was stopped. One `syncfs` would make a start wait for the w
 
 **Test.** `a_start_overlaps_the_syncs_of_its_sealed_segments` in `crates/storage/tests/storage/hung_writes.rs`.
 
-**Still open.** The time still grows with the history, by about 0.3 ms per file, so a node that keeps months of it misses the
-restart target of 2 s by minutes. No start can avoid that growth and still find a short file before it reports a watermark. Writing an older version over a
-file, as `cp` and `rsync --inplace` do, changes only that file's inode. A start that does not examine the file therefore gets the same inputs as one on
-an intact store. Only the constant could fall, with a record of each file's length and change time in place of the sync and the reads; that was not tried.
-`file_operations_of_a_start_do_not_grow_with_the_history` is expected to fail.
+## A year of files
 
-That test contradicts `a_sealed_segment_that_is_missing_short_or_padded_with_zeros_is_incomplete`. Suppose that a start opens at most c files of
-a store with more than c segments. Take a segment that it skips, and replace the end of that file with zeros, as an interrupted copy into a preallocated file does.
-Every listing, every length and every byte that the start reads is unchanged, so it reports a watermark over a gap. Checking in the background after
-reporting the watermark is the same defect. Only fewer files would satisfy both: segments that grow with the history, which is another stored format, needs
-a rewrite of all data, and prevents pruning in small steps. The detection of gaps matters more than the time, so the check stays.
+At 0.3 ms each, a year's files would take about half an hour. Writing an older version over a file, as `cp` and `rsync --inplace` do, changes only that file's inode, so a start that
+finds such a gap must examine every inode. It need not open the files.
+
+| Option | Verdict |
+|---|---|
+| Check only names, as for an archive | Rejected: it misses a short or overwritten file, which `a_sealed_segment_that_is_missing_short_or_padded_with_zeros_is_incomplete` forbids. |
+| One time before which every change must lie | Rejected: a clock that is set back, or an older directory that is moved into place, defeats it. |
+| One synced record of all files | Rejected: it would be rewritten every few seconds, and an unsynced one would be lost in the power failure after which it is needed. |
+| A hash of names, inode numbers, lengths and change times for each group of 256 files | Chosen. A damaged entry costs one group's check. |
+
+`file_operations_of_a_start_do_not_grow_with_the_history` counts opens, and now passes. The calls of `stat` still grow, by about 9 µs of CPU time per file. A start also listed `chunks/` three
+times and `index/` four times, and sorted the names as strings; it now lists each once.
+
+With 8.1 million files on ext4, a start took 7.7 to 9.6 s at a load average of 170 to 190. Overlapping the listings with the `stat` calls gave 7.9 to 8.9 s at 300, so its gain is unknown. Listing `chunks/` alone takes
+3.1 s on one thread, and building the list of runs 0.9 s. A quiet machine and a cold cache were not timed. Subdirectories would let the listing use all cores, but change the stored layout.
+
+**The price.** A start used to find a seal that the device had damaged. That is now left to the scrub, like all other bit rot.
