@@ -31,10 +31,27 @@ We expected the bulk transfer to be the problem. It took 1.2 times the floor, le
 - Even before the return, with only the seven dripping authorities, a tenth of the checkpoints needed a sketch, and the median mirror had replaced 28 parents.
 - The returning authorities fetched everything from other zones' authorities.
 
+Our first reading blamed the tunnel's load on our packets. But machines whose mirrors were stopped still used 0.5 cores, so most of it is a baseline that grows with the number of machines.
+
+### After the changes to the feed and the scheduler
+
+**The questions.** Do mirrors now stay current under those attackers? The simulator says so, but it did not predict the first run. That failure did not depend on the backlog, so an outage of 120 s answers it at a third of the cost.
+And does a herd return within 1.2 times the floor + 2 s across 200 ms, from zones without an authority? `scenarios/scale/distant-herd-200.toml` uses the same 192 machines.
+
 ## A committee of 100
 
 **The question.** Do 100 authorities save 20,000 updates/s, and which cost grows fastest with their number? Each checks every signature and talks to 99 others, which takes more cores than one machine has.
 `scenarios/scale/committee-100.toml` runs on the 105 machines of the peak.
+
+At a0013ac7 it passed: 19,900 updates/s with a visibility p99 of 0.68 s, and 20,000 after a zone's 33 authorities had stopped. The four mirrors answered every read.
+
+| the median authority at 20,000 updates/s | 40 members | 100 members |
+|---|---|---|
+| an update's median time, ms | 386 | 410 |
+| cores in the state machine's one thread | 0.105 | **0.205** |
+| in signature checks; in log writes | 0.185; 0.088 | 0.199; 0.107 |
+
+The state machine's thread grows fastest, and it is the one part that cannot use more cores. The 100 ran on machines of 4 and 8 cores, and the 40 on 8.
 
 ## Commitment replay, and a mirror that is 12 million updates behind
 

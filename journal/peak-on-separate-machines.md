@@ -101,3 +101,16 @@ It had no attackers or faults.
 
 **The questions.** Clients now resend by the latency that they observe, an update's path through the committee is shorter, and a lagging authority downloads from mirrors. Does the committee then save 150,000 updates/s,
 and 100,000 while 13 authorities return? And where are the 0.8 s between an authority's p99 and that of visibility? The committee alone needs over 130 cores at these rates, so the same 105 machines run `ramp-105.toml` and `peak-105.toml`.
+
+At a0013ac7:
+
+| offered updates/s | 20,000 | 60,000 | 100,000 | 125,000 | 150,000 | 190,000 |
+|---|---|---|---|---|---|---|
+| saved/s | 20,000 | 60,000 | 99,100 | 124,100 | **123,700** | 123,600 |
+| `current` reads answered | 100% | 100% | 100% | 100% | 100% | 100% |
+| visibility p99, s | 0.69 | 0.71 | 1.41 | | | |
+
+Latency fell, and duplicates fell from half of an authority's updates to a tenth. But **the limit fell from 145,000 to 124,000**: authorities answered 429 while three of their cores were idle.
+
+In `peak-105.toml` the committee now saved 100,000/s before the authorities' pause and 101,600 from 5 s after it. Visibility p99 after the jump was 1.55 s. Survivors answered 99.75%, and were behind for up to 1.7 s.
+The returning mirrors first answered after 8.1 s at the median and 14.1 s at worst, and some failed reads again later.
