@@ -65,7 +65,7 @@ fn main() -> ExitCode {
 }
 
 fn run_command(command: Command) -> anyhow::Result<()> {
-    let runtime = quorumsync_node::create_runtime()?;
+    let runtime = quorumsync_node::create_runtime(matches!(command, Command::Mirror(_)))?;
     let result = runtime.block_on(command.run());
     // Storage survives a stop at any point, so the exit does not wait for blocking jobs.
     runtime.shutdown_background();

@@ -5,12 +5,13 @@
 
 use std::{
     io,
+    num::NonZero,
     sync::atomic::{AtomicU64, Ordering},
     thread,
     time::Duration,
 };
 
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::clock::read_clock;
 
@@ -18,8 +19,24 @@ use crate::clock::read_clock;
 static BATCH_END_NS: AtomicU64 = AtomicU64::new(0);
 
 /// Creates the runtime for the one node of a process.
-pub fn create_runtime() -> io::Result<Runtime> {
-    Builder::new_multi_thread().enable_all().on_thread_park(sleep_until_batch_end).build()
+///
+/// A mirror gives it half of the cores. Its connections and its sync task need little more than one,
+/// and each further worker is woken whenever two tasks are ready. See journal/mirror-cpu.md.
+pub fn create_runtime(is_mirror: bool) -> io::Result<Runtime> {
+    let mut builder = Builder::new_multi_thread();
+    if is_mirror {
+        builder.worker_threads((count_cores() / 2).max(1));
+    }
+    builder.enable_all().on_thread_park(sleep_until_batch_end).build()
+}
+
+/// Returns the number of cores that the workers of the current runtime leave.
+pub(crate) fn count_spare_cores() -> usize {
+    count_cores().saturating_sub(Handle::current().metrics().num_workers())
+}
+
+pub(crate) fn count_cores() -> usize {
+    thread::available_parallelism().map_or(1, NonZero::get)
 }
 
 /// Lets network events accumulate until the monotonic time `batch_end`.

@@ -1,25 +1,28 @@
 //! Batches verified data for the store, and paces commits and maintenance.
 //!
 //! One [`Job::Store`] at a time appends manifests, executes, commits and does maintenance. It also
-//! writes a few chunks, which saves a hand-off. Those of a fast catch-up, and any that pile up, go to
-//! concurrent [`Job::WriteChunks`] instead, which wait for none of that.
+//! writes a few chunks, which saves a hand-off. Those of a fast catch-up, and a full batch, go to
+//! [`Job::WriteChunks`] instead, which wait for none of that.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     mem,
     ops::Range,
     time::Duration,
 };
 
 use quorumsync_types::{
-    BLOCK_SIZE, Bottleneck, CheckpointHeader, CheckpointNumber, ChunkPosition, Outcome, Snapshot,
-    VerifiedChunk, VerifiedWindow, encoded_len,
+    BLOCK_SIZE, Bottleneck, CheckpointHeader, CheckpointNumber, ChunkPosition, MAX_CHUNK_BYTES,
+    Outcome, Snapshot, VerifiedChunk, VerifiedWindow, encoded_len,
 };
 
 use crate::{
     ChunkBatch, Job, JobTimes, StoreBatch, StoreReport, StoreWrites, UpdatePadding, WriteReport,
     events::Events, meter::Meter, state::State, timers::find_next_deadline, tuning::TUNING,
 };
+
+/// The smallest queue holds one batch that is written, one that waits and one that fills.
+const BATCH_BYTES: usize = TUNING.min_store_queue_bytes / 3;
 
 #[derive(Debug)]
 pub(crate) struct StoreQueue {
@@ -39,12 +42,10 @@ pub(crate) struct StoreQueue {
     /// When the running write jobs started, assuming that they complete in that order.
     write_start_times: VecDeque<Duration>,
     writing_bytes: usize,
-    /// When the queued chunks are written, however few they are.
-    write_at: Option<Duration>,
     /// The store has accepted this machine's windows through this checkpoint.
     appended_through: CheckpointNumber,
-    /// Whether chunks were written since the last [`Job::Store`] started.
-    has_unexecuted: bool,
+    /// The checkpoints that write jobs have added to since the last [`Job::Store`] started.
+    written_checkpoints: BTreeSet<CheckpointNumber>,
     /// As of the last report.
     executed_through: CheckpointNumber,
 
@@ -91,9 +92,8 @@ impl StoreQueue {
             recent_bytes: 0,
             write_start_times: VecDeque::new(),
             writing_bytes: 0,
-            write_at: None,
             appended_through: CheckpointNumber::GENESIS,
-            has_unexecuted: false,
+            written_checkpoints: BTreeSet::new(),
             executed_through: CheckpointNumber::GENESIS,
             running_job: None,
             is_job_overdue: false,
@@ -175,7 +175,7 @@ impl StoreQueue {
     pub fn handle_write_report(&mut self, now: Duration, report: &mut WriteReport) {
         self.write_start_times.pop_front();
         self.writing_bytes -= report.byte_count;
-        self.has_unexecuted = true;
+        self.written_checkpoints.extend(report.held_chunks.iter().map(|held| held.checkpoint));
         self.record_times(now, report.times);
         if report.rejected.is_empty() {
             self.record_written(now, report.byte_count);
@@ -242,9 +242,9 @@ impl StoreQueue {
         }
     }
 
-    /// Tells whether chunks arrive fast enough that larger batches and rarer commits save CPU time.
+    /// Tells whether chunks arrive fast enough that separate writes and rarer commits save time.
     fn is_bulk(&self, state: &State) -> bool {
-        state.progress.is_lagging() && self.recent_bytes >= TUNING.min_bulk_bytes
+        state.progress.is_lagging() && self.recent_bytes >= 2 * BATCH_BYTES
     }
 
     fn record_written(&mut self, now: Duration, byte_count: usize) {
@@ -271,7 +271,7 @@ impl StoreQueue {
         let start_times =
             [self.running_job.as_ref().map(|job| &job.started_at), self.write_start_times.front()];
         self.is_job_overdue =
-            start_times.into_iter().flatten().any(|&time| time + TUNING.slow_job_time < now);
+            start_times.into_iter().flatten().any(|&time| time + TUNING.maintenance_interval < now);
         if now < self.retry_at {
             return Some(self.retry_at);
         }
@@ -290,41 +290,38 @@ impl StoreQueue {
         let is_idle = self.running_job.is_none();
         let deadlines =
             [self.commit_at, Some(self.maintenance_at)].map(|time| time.filter(|_| is_idle));
-        find_next_deadline(now, deadlines.into_iter().chain([self.write_at]))
+        find_next_deadline(now, deadlines)
     }
 
+    /// Chunks accumulate while a write runs, so batches grow with the load. Only a full batch starts
+    /// a concurrent write.
     fn start_write_jobs(
         &mut self,
         state: &State,
         events: &mut Events,
         backlog: &Range<ChunkPosition>,
     ) {
-        while let Some((&first, _)) = self.chunks.range(backlog.clone()).next() {
-            let write_at = *self.write_at.get_or_insert(state.now() + TUNING.write_delay);
-            let is_due = self.queued_bytes >= TUNING.min_write_bytes
-                || ((write_at <= state.now() || self.is_urgent(state, first))
-                    && self.write_start_times.is_empty());
-            if !is_due || self.write_start_times.len() == TUNING.max_write_jobs {
-                return;
-            }
+        while self.chunks.range(backlog.clone()).next().is_some()
+            && (self.queued_bytes >= BATCH_BYTES
+                || (self.is_bulk(state) && self.write_start_times.is_empty()))
+        {
             let chunks = self.chunks.extract_if(backlog.clone(), |_, _| true);
             let chunks = take_batch(chunks);
             let byte_count = self.measure_chunks(&chunks);
             self.queued_bytes -= byte_count;
             self.writing_bytes += byte_count;
             self.write_start_times.push_back(state.now());
-            self.write_at = None;
             events.start_job(Job::WriteChunks(ChunkBatch { chunks, byte_count }));
         }
-        self.write_at = None;
     }
 
-    /// Tells whether execution waits for the chunk at `position` near the end of a catch-up, where no
-    /// later download hides a delay.
-    fn is_urgent(&self, state: &State, position: ChunkPosition) -> bool {
-        self.is_bulk(state)
-            && position.checkpoint <= self.executed_through.next()
-            && position.checkpoint.0 + 2 * TUNING.feed_horizon >= state.progress.target.0
+    /// Tells whether the writes since the last [`Job::Store`] call for another. Execution continues only
+    /// with the next checkpoint, but it takes a report to schedule or to postpone their commit.
+    fn is_execution_due(&self, now: Duration) -> bool {
+        let needs_report =
+            self.commit_at.is_none_or(|time| time <= now + TUNING.commit_interval / 2);
+        self.written_checkpoints.contains(&self.executed_through.next())
+            || (needs_report && !self.written_checkpoints.is_empty())
     }
 
     /// The job takes no chunk within `excluded`.
@@ -343,7 +340,7 @@ impl StoreQueue {
             && self.windows.is_empty()
             && chunks.is_empty()
             && self.outcomes.is_empty()
-            && !self.has_unexecuted;
+            && !self.is_execution_due(now);
         let run_maintenance =
             self.maintenance_at <= now || (self.has_idle_maintenance && is_empty && !force_commit);
         if run_maintenance {
@@ -359,7 +356,7 @@ impl StoreQueue {
         }
         let chunk_bytes = self.measure_chunks(&chunks);
         self.queued_bytes -= chunk_bytes + count_window_bytes(&self.windows);
-        self.has_unexecuted = false;
+        self.written_checkpoints.clear();
         let last_window_number = self.windows.iter().map(VerifiedWindow::last_number).max();
         self.running_job = Some(RunningJob {
             started_at: now,
@@ -381,7 +378,7 @@ impl StoreQueue {
 }
 
 fn take_batch(chunks: impl Iterator<Item = (ChunkPosition, VerifiedChunk)>) -> Vec<VerifiedChunk> {
-    chunks.take(TUNING.max_batch_chunks).map(|(_, chunk)| chunk).collect()
+    chunks.take(BATCH_BYTES / MAX_CHUNK_BYTES).map(|(_, chunk)| chunk).collect()
 }
 
 fn get_position_after(number: CheckpointNumber) -> ChunkPosition {
@@ -410,7 +407,7 @@ mod tests {
         let run_step = |step: &u64| {
             state.clock.reading.monotonic += STEP;
             queue.record_written(state.now(), byte_count);
-            queue.has_unexecuted = true;
+            queue.written_checkpoints.insert(CheckpointNumber(*step));
             queue.advance(&state, &mut events);
             let Some(Action::Execute(Job::Store(batch))) = events.actions.pop_front() else {
                 panic!("no job in step {step}");
@@ -450,27 +447,37 @@ mod tests {
     }
 
     #[test]
-    fn only_the_chunk_that_execution_awaits_near_the_head_is_written_at_once() {
-        let is_written_at_once = |checkpoint: u64, target: u64| {
-            let (mut state, mut events) = (create_state(&[]), Events::default());
-            state.progress.raise_target(CheckpointNumber(target));
-            let mut queue = StoreQueue::new(UpdatePadding::default());
-            queue.record_written(state.now(), TUNING.min_bulk_bytes);
-            (queue.executed_through, queue.appended_through) =
-                (CheckpointNumber(9), CheckpointNumber(target));
-            let chunks = pack_chunks(&[[0]]);
-            let position = ChunkPosition { checkpoint: CheckpointNumber(checkpoint), index: 0 };
+    fn chunks_accumulate_behind_a_running_write_until_they_fill_a_batch() {
+        let (mut state, mut events) = (create_state(&[]), Events::default());
+        state.progress.raise_target(CheckpointNumber(1000));
+        let mut queue = StoreQueue::new(UpdatePadding::default());
+        queue.record_written(state.now(), TUNING.min_store_queue_bytes);
+        queue.appended_through = CheckpointNumber(1000);
+        let chunks = pack_chunks(&[vec![0; MAX_CHUNK_BYTES - 8]]);
+        for number in 1..=130 {
+            let position = ChunkPosition { checkpoint: CheckpointNumber(number), index: 0 };
             let chunk =
                 VerifiedChunk::new(position, &describe_chunks(&chunks)[0], chunks[0].clone());
             queue.push_chunk(chunk.unwrap());
             queue.advance(&state, &mut events);
-            events
-                .actions
-                .iter()
-                .any(|action| matches!(action, Action::Execute(Job::WriteChunks(_))))
+        }
+        let batch_lengths = events.actions.iter().filter_map(|action| match action {
+            Action::Execute(Job::WriteChunks(batch)) => Some(batch.chunks.len()),
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(batch_lengths), [1, 64, 64]);
+    }
+
+    #[test]
+    fn only_a_write_to_the_next_checkpoint_starts_execution_long_before_a_commit() {
+        let is_due = |written_number: u64, commit_at: Option<Duration>| {
+            let mut queue = StoreQueue::new(UpdatePadding::default());
+            (queue.executed_through, queue.commit_at) = (CheckpointNumber(9), commit_at);
+            queue.written_checkpoints.insert(CheckpointNumber(written_number));
+            queue.is_execution_due(Duration::ZERO)
         };
-        assert!(is_written_at_once(10, 150));
-        assert!(!is_written_at_once(11, 150));
-        assert!(!is_written_at_once(10, 1000));
+        assert!(is_due(10, Some(TUNING.commit_interval)));
+        assert!(!is_due(11, Some(TUNING.commit_interval)));
+        assert!(is_due(11, Some(STEP)) && is_due(11, None));
     }
 }

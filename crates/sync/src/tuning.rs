@@ -128,21 +128,12 @@ pub(crate) struct Tuning {
     /// No chunk is requested while the store's writes of the last `short_period` await the disk, or
     /// this many bytes if that is more.
     pub min_store_queue_bytes: usize,
-    pub max_batch_chunks: usize,
-    /// A catch-up that writes this much per `short_period` batches its writes and postpones commits.
-    pub min_bulk_bytes: usize,
-    /// A backlog is written once this many bytes are queued, or after `write_delay`.
-    pub min_write_bytes: usize,
-    pub write_delay: Duration,
-    /// Concurrent writes keep the disk busy during hand-offs, and with chunks in random order.
-    pub max_write_jobs: usize,
     /// The longest time for which written data stays uncommitted, and the delay after a failed write.
     pub commit_interval: Duration,
     /// Replaces `commit_interval` while execution is further behind than `feed_horizon`.
     pub bulk_commit_interval: Duration,
+    /// The store counts as the bottleneck while a job has run for longer.
     pub maintenance_interval: Duration,
-    /// The store counts as the bottleneck while a job has run for this long.
-    pub slow_job_time: Duration,
 }
 
 const fn from_ms(milliseconds: u64) -> Duration {
@@ -212,13 +203,7 @@ pub(crate) const TUNING: Tuning = Tuning {
     probe_timeout: from_ms(1_000),
 
     min_store_queue_bytes: 48 << 20,
-    max_batch_chunks: 64,
-    min_bulk_bytes: 32 << 20,
-    min_write_bytes: 8 << 20,
-    write_delay: from_ms(100),
-    max_write_jobs: 3,
     commit_interval: from_ms(500),
     bulk_commit_interval: from_ms(3_000),
     maintenance_interval: from_ms(1_000),
-    slow_job_time: from_ms(1_000),
 };

@@ -1,8 +1,8 @@
 //! Measures how much of its CPU capacity a node uses.
 
-use std::{mem, num::NonZero, thread::available_parallelism, time::Duration};
+use std::{mem, time::Duration};
 
-use crate::clock::read_process_cpu_time;
+use crate::{clock::read_process_cpu_time, runtime::count_cores};
 
 /// The process's CPU time may advance only at the kernel's ticks, so a shorter period is too noisy.
 const PERIOD: Duration = Duration::from_millis(500);
@@ -18,11 +18,7 @@ pub(super) struct CpuLoad {
 impl CpuLoad {
     pub fn new(now: Duration) -> Self {
         let start = (now, read_process_cpu_time());
-        Self {
-            busy_time: Duration::ZERO,
-            core_count: available_parallelism().map_or(1, NonZero::get),
-            start,
-        }
+        Self { busy_time: Duration::ZERO, core_count: count_cores(), start }
     }
 
     /// At the end of a period, returns the used share of all cores, or of the sync task's if that is more.

@@ -311,11 +311,13 @@ impl ChunkLog {
             .collect();
         file.write_blocks_at(first_slot.get_file_offset(), &buffer.align_parts(&parts))?;
         self.unsynced.add_segment(first_slot.get_segment(), file, false);
-        for &(slot, chunk) in chunks {
-            self.cache.insert(slot.position, chunk.clone(), slot.get_padded_length());
-            self.written_bytes.fetch_add(slot.descriptor.byte_count.into(), Ordering::Relaxed);
-        }
+        let byte_counts = chunks.iter().map(|(slot, _)| u64::from(slot.descriptor.byte_count));
+        self.written_bytes.fetch_add(byte_counts.sum(), Ordering::Relaxed);
         Ok(())
+    }
+
+    pub(super) fn cache_chunk(&self, slot: &ChunkSlot, chunk: &VerifiedChunk) {
+        self.cache.insert(slot.position, chunk.clone(), slot.get_padded_length());
     }
 
     /// Returns the size of the chunks that were written since the previous call.
@@ -351,10 +353,7 @@ impl ChunkLog {
         if let Some(chunk) = self.cache.get(slot.position) {
             return Ok(Some(chunk));
         }
-        let chunk = self.read_uncached(slot)?;
-        Ok(chunk.inspect(|chunk| {
-            self.cache.insert(slot.position, chunk.clone(), slot.get_padded_length())
-        }))
+        Ok(self.read_uncached(slot)?.inspect(|chunk| self.cache_chunk(slot, chunk)))
     }
 
     /// Returns the bytes of `slot` without hashing them; `None` if they are neither cached nor on

@@ -1,16 +1,17 @@
 //! A chunk reply's way to the store and to other replicas: it is matched with its request, verified,
 //! cached and announced.
 
+use std::mem;
+
 use quorumsync_types::{
     ChunkReply, DataClaim, DataRequest, MAX_CHUNK_BYTES, NodeId, VerifiedChunk,
 };
 
 use super::SyncMachine;
-use crate::{
-    Action, CheckedChunk, VerificationBatch,
-    fetch::{Key, RUN_LENGTH},
-    progress::Mode,
-};
+use crate::{Action, CheckedChunk, VerificationBatch, fetch::Key, progress::Mode};
+
+/// About 2 ms of verification, and twice what usually arrives between two advances.
+const MAX_INLINE_CHUNKS: usize = 12;
 
 impl SyncMachine {
     /// Returns whether `reply`, which took `byte_count` bytes on the link, was expected.
@@ -52,14 +53,21 @@ impl SyncMachine {
         true
     }
 
-    /// Passes the deferred replies to the driver, which spreads them over its cores.
+    /// Verifies a few deferred replies at once, while they are in this core's cache. More show that the
+    /// machine's thread is short of time, and go to the driver, which spreads them over its cores.
     pub(super) fn start_verifications(&mut self) {
-        let (config, chunks) = (&self.state.config, &mut self.unverified_chunks);
+        let mut chunks = mem::take(&mut self.unverified_chunks);
+        let (codec, eras) = (self.state.config.codec.clone(), self.state.config.eras.clone());
+        if chunks.len() <= MAX_INLINE_CHUNKS && self.batch_end.is_some() {
+            for chunk in chunks.drain(..) {
+                self.handle_checked_chunk(chunk.verify(&codec, &eras));
+            }
+        }
         while !chunks.is_empty() {
             self.events.actions.push_back(Action::Verify(VerificationBatch {
-                chunks: chunks.drain(..chunks.len().min(RUN_LENGTH as usize)).collect(),
-                codec: config.codec.clone(),
-                eras: config.eras.clone(),
+                chunks: chunks.drain(..chunks.len().min(MAX_INLINE_CHUNKS / 2)).collect(),
+                codec: codec.clone(),
+                eras: eras.clone(),
             }));
         }
     }

@@ -17,7 +17,7 @@ use crate::{
 };
 
 /// The ledger at `stored_through`. The writer executes on its own copy of the state, so it holds
-/// the lock only to copy changed balances, never during hashing or I/O.
+/// the lock only to exchange the two copies.
 pub(in crate::store) struct Published {
     pub state: Arc<LedgerState>,
     pub index: Arc<IndexView>,

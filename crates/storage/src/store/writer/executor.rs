@@ -1,6 +1,6 @@
 //! Execution: applies complete checkpoints to a private copy of the state, and writes index runs.
 
-use std::sync::Arc;
+use std::{mem, sync::Arc};
 
 use quorumsync_ledger::LedgerError;
 use quorumsync_types::{CheckpointHeader, CheckpointNumber, Manifest};
@@ -157,19 +157,25 @@ impl Executor {
         };
         let index = IndexView { base: previous.base, header: *header, runs, recent: batch.clone() };
         let unpublished_count = (header.number.0 - previous.header.number.0) as usize;
-        let mut published = shared.published.lock_for_new_checkpoints();
-        match batch.len().checked_sub(unpublished_count) {
-            _ if is_withheld || Arc::ptr_eq(&published.state, state) => {
-                published.state = state.clone()
+        let mut previous_state = {
+            let mut published = shared.published.lock_for_new_checkpoints();
+            published.index = Arc::new(index);
+            mem::replace(&mut published.state, state.clone())
+        };
+        // The two copies change roles, so that no reader waits while the older one is updated.
+        if !is_withheld && !Arc::ptr_eq(&previous_state, state) {
+            let copy = Arc::make_mut(&mut previous_state);
+            match batch.len().checked_sub(unpublished_count) {
+                Some(first) => copy.copy_changes(
+                    state,
+                    batch[first..].iter().map(|checkpoint| &checkpoint.effects),
+                ),
+                None => copy.copy_all(state),
             }
-            Some(first) => Arc::make_mut(&mut published.state)
-                .copy_changes(state, batch[first..].iter().map(|checkpoint| &checkpoint.effects)),
-            None => Arc::make_mut(&mut published.state).copy_all(state),
+            self.replay.state = previous_state;
         }
-        published.index = Arc::new(index);
-        drop(published);
         self.unpublished_runs.clear();
-        shared.chunks.mark_published(header.number);
+        shared.chunks.mark_published(self.replay.header.number);
         if let Some(editor) = editor {
             editor.schedule_snapshot();
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use quorumsync_types::{VerifiedChunk, VerifiedWindow};
 
-use super::unexecuted::UnexecutedChunks;
+use super::{LIVE_CHECKPOINT_COUNT, unexecuted::UnexecutedChunks};
 use crate::{
     StorageError,
     error::Result,
@@ -81,9 +81,14 @@ impl LogWriter {
         }
         slots.sort_by_key(|(slot, _)| slot.position);
         let (shared, mut buffer) = (&self.reader.shared, BounceBuffer::default());
+        let manifests_through = self.reader.get_manifests_through();
         for adjacent in slots.chunk_by(|(slot, _), (next, _)| slot.is_continued_by(next)) {
             shared.chunks.write_adjacent(adjacent, &mut buffer)?;
             for (slot, chunk) in adjacent {
+                // An old chunk is freed instead, so that the next one reuses its cache lines.
+                if slot.position.checkpoint.0 + LIVE_CHECKPOINT_COUNT >= manifests_through.0 {
+                    shared.chunks.cache_chunk(slot, chunk);
+                }
                 // Execution starts once the chunk is held, and then finds it in memory.
                 self.unexecuted.insert_chunk(chunk)?;
                 shared.chunks.mark_pending(slot.position);
