@@ -3,7 +3,7 @@
 use std::{
     error::Error,
     fs::{self, File},
-    io::{Read, Seek, SeekFrom, Write},
+    io::{IoSliceMut, Read, Seek, SeekFrom, Write},
     os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, fchown},
     path::Path,
     sync::Arc,
@@ -14,6 +14,7 @@ pub use quorumsync_client::files::{read_secret, read_text};
 use quorumsync_client::{locate_era_file, open_era_file, read_era_file};
 use quorumsync_types::{EraTable, Genesis, GenesisAccounts, PublicKey, SecretKey};
 use rayon::prelude::*;
+use rustix::io::{ReadWriteFlags, preadv2};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::NodeError;
@@ -81,12 +82,19 @@ impl Read for ParallelReader {
             file.read_exact_at(buffer, *offset)?;
         } else {
             buffer.par_chunks_mut(Self::PART_BYTES).enumerate().try_for_each(|(index, part)| {
-                file.read_exact_at(part, offset + (index * Self::PART_BYTES) as u64)
+                read_once_at(file, part, offset + (index * Self::PART_BYTES) as u64)
             })?;
         }
         self.offset += buffer.len() as u64;
         Ok(buffer.len())
     }
+}
+
+/// Uses the page cache, but adds nothing to it if the kernel has `RWF_DONTCACHE`.
+fn read_once_at(file: &File, buffer: &mut [u8], offset: u64) -> std::io::Result<()> {
+    let flags = ReadWriteFlags::from_bits_retain(libc::RWF_DONTCACHE as u32);
+    let count = preadv2(file, &mut [IoSliceMut::new(buffer)], offset, flags).unwrap_or(0);
+    file.read_exact_at(&mut buffer[count..], offset + count as u64)
 }
 
 pub fn read_accounts(path: &Path, genesis: &Genesis) -> Result<GenesisAccounts, NodeError> {

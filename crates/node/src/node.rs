@@ -183,9 +183,6 @@ impl Node {
         let (directory, history_files) = self.open_monitored_directory(disk.clone())?;
         preflight::check_resources(&self)?;
         let memory = MemoryBudget::measure(self.genesis.account_count);
-        if !self.identity.node_id().is_authority() {
-            genesis_keys::start_loading(&self, memory);
-        }
         let Self { settings, genesis, eras, identity, codec } = self;
         let mut options = settings.to_store_options();
         options.pipeline_byte_count = memory.fit_buffer(options.pipeline_byte_count);
@@ -238,6 +235,10 @@ impl Node {
             () = reloader.handle_signals(None) => return Ok(()),
         };
 
+        // The keys would compete with the state for the disk and for new pages, and no chunk needs them.
+        if !identity.node_id().is_authority() {
+            genesis_keys::start_loading(&settings.accounts, &genesis, &codec, memory);
+        }
         let (sync_sender, sync_events) = create_event_queues();
         let (authority_sender, authority_events) = create_event_queues();
         let event_router = Arc::new(EventRouter { sync: sync_sender, authority: authority_sender });

@@ -1,7 +1,9 @@
 //! TCP sockets: their creation, and the stream under a TLS session.
 
 use std::{
+    cell::Cell,
     io::{self, IoSlice},
+    mem,
     net::SocketAddr,
     pin::{Pin, pin},
     sync::{
@@ -27,6 +29,16 @@ const LISTEN_BACKLOG: u32 = 4096;
 const READ_BUFFER_BYTES: usize = 64 << 10;
 /// Chunks cost a quarter less CPU time with this size. See journal/tls-records.md.
 const BULK_READ_BUFFER_BYTES: usize = 256 << 10;
+
+thread_local! {
+    /// For each size, the read buffer of the connection that became idle last. It is still in the core's cache.
+    static SPARE_BUFFERS: [Cell<BytesMut>; 2] = Default::default();
+}
+
+fn replace_spare_buffer(read_size: usize, buffer: BytesMut) -> BytesMut {
+    let index = usize::from(read_size == BULK_READ_BUFFER_BYTES);
+    SPARE_BUFFERS.with(|buffers| buffers[index].replace(buffer))
+}
 
 /// Listens on `address`, even while connections of a previous process are in `TIME_WAIT`.
 /// Must be called inside a tokio runtime.
@@ -112,13 +124,18 @@ impl AsyncRead for Socket {
         if read_buffer.is_empty() {
             let result = match stream.poll_read_ready(context) {
                 Poll::Ready(Ok(())) => {
+                    if read_buffer.capacity() == 0 {
+                        *read_buffer = replace_spare_buffer(*read_size, BytesMut::new());
+                    }
                     read_buffer.reserve(*read_size);
                     pin!(stream.read_buf(read_buffer)).poll(context)
                 }
                 other => other.map_ok(|()| 0),
             };
             if result.is_pending() {
-                *read_buffer = BytesMut::new();
+                if read_buffer.try_reclaim(1) {
+                    replace_spare_buffer(*read_size, mem::take(read_buffer));
+                }
                 read_threshold.wait_for_bytes(context, stream)?;
             }
             let byte_count = ready!(stall_detector.check_read(context, result))?;

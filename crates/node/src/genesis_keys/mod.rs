@@ -7,8 +7,9 @@ mod pinned_keys;
 use std::{path::Path, thread};
 
 use quorumsync_types::{Genesis, GenesisKeys, PublicKey};
+use quorumsync_wire::Codec;
 
-use crate::{Node, NodeError, files, memory_budget::MemoryBudget};
+use crate::{NodeError, files, memory_budget::MemoryBudget};
 
 /// The keys of 16.7 million accounts. They save 5% of the bytes of typical updates.
 const MAX_KEY_BYTES: u64 = 512 << 20;
@@ -36,15 +37,14 @@ pub(crate) fn load_keys(path: &Path, genesis: &Genesis) -> Result<GenesisKeys, N
 /// Gives a mirror's codec the keys, unless they take more than half of what they leave of `memory`.
 ///
 /// Returns at once. Peers send the keys with the updates until the load ends, and for ever if it fails.
-pub(crate) fn start_loading(node: &Node, memory: MemoryBudget) {
-    let account_count = node.genesis.account_count;
+pub(crate) fn start_loading(path: &Path, genesis: &Genesis, codec: &Codec, memory: MemoryBudget) {
+    let account_count = genesis.account_count;
     let byte_count = account_count * size_of::<PublicKey>() as u64;
     if byte_count > MAX_KEY_BYTES.min(memory.get_byte_count() / 2) {
         tracing::info!(account_count, "the genesis keys are too large to hold, so peers send them");
         return;
     }
-    let (path, genesis) = (node.settings.accounts.clone(), node.genesis.clone());
-    let codec = node.codec.clone();
+    let (path, genesis, codec) = (path.to_owned(), genesis.clone(), codec.clone());
     // A copy takes more CPU time than a download can spare.
     let lower_priority = || {
         #[cfg(target_os = "linux")]

@@ -49,14 +49,15 @@ impl ChunkEncoder {
         Self { codec, rates: Mutex::new(rates) }
     }
 
+    pub fn is_fast(&self, now: Instant, peer: NodeId) -> bool {
+        let mut rates = self.rates.lock();
+        rates.advance_to(now);
+        rates.is_fast(peer)
+    }
+
     /// Returns the payload of a reply to `peer`.
     pub fn encode_chunk(&self, now: Instant, peer: NodeId, chunk: Bytes) -> Bytes {
-        let is_fast = {
-            let mut rates = self.rates.lock();
-            rates.advance_to(now);
-            rates.is_fast(peer)
-        };
-        let payload = if is_fast { chunk } else { self.codec.encode_chunk(&chunk) };
+        let payload = if self.is_fast(now, peer) { chunk } else { self.codec.encode_chunk(&chunk) };
         *self.rates.lock().current.entry(peer).or_default() += payload.len();
         payload
     }

@@ -103,7 +103,7 @@ impl Responder {
                 .read_window_prefix(first, length.into())?
                 .map(|window| SyncMessage::Window(Box::new(window))),
             DataRequest::Headers(range) => self.read_headers(range).map(SyncMessage::Headers),
-            DataRequest::Chunk(position) => match self.store.read_chunk_for_peer(position)? {
+            DataRequest::Chunk(position) => match self.read_chunk(peer, position)? {
                 Some(chunk) => {
                     let header = self.store.read_header(position.checkpoint)?;
                     Some(self.sign_chunk(peer, &header, position, chunk))
@@ -153,6 +153,17 @@ impl Responder {
     /// Only an authority advertises what it has pruned.
     fn get_advertised_archive(&self) -> Option<&ArchiveSource> {
         self.archive_source.as_deref().filter(|_| self.identity.node_id().is_authority())
+    }
+
+    fn read_chunk(
+        &self,
+        peer: NodeId,
+        position: ChunkPosition,
+    ) -> Result<Option<ServedChunk>, StorageError> {
+        match self.encoder.is_fast(Instant::now(), peer) {
+            true => self.store.read_chunk_for_fast_peer(position),
+            false => self.store.read_chunk_for_peer(position),
+        }
     }
 
     fn read_archived_reply(&self, peer: NodeId, request: &DataRequest) -> Option<SyncMessage> {

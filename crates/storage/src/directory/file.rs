@@ -24,7 +24,7 @@ const DIRECT_READ_BYTES: usize = 512 * BLOCK_SIZE;
 /// Keeps a disk busy while a few cores fault in the pages that were read.
 const DIRECT_READ_THREAD_COUNT: usize = 6;
 
-/// Whether written bytes stay in the page cache. Filling new pages costs more than the write itself.
+/// Whether bytes stay in the page cache. Filling new pages costs more than the read or write itself.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Caching {
     Keep,

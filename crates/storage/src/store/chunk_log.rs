@@ -29,7 +29,7 @@ use super::{
 };
 use crate::{
     DataDirectory,
-    directory::{DataFile, format_numbered_path},
+    directory::{Caching, DataFile, format_numbered_path},
     envelope::{ENVELOPE_OVERHEAD, FileKind},
     error::Result,
     file_system::{BLOCK_SIZE, BounceBuffer, OpenMode, PaddedPart},
@@ -358,17 +358,21 @@ impl ChunkLog {
 
     /// Returns the bytes of `slot` without hashing them; `None` if they are neither cached nor on
     /// disk with their checksum. Rarely, a slot has no room for one.
-    pub(super) fn read_checksummed(&self, slot: &ChunkSlot) -> Result<Option<ServedChunk>> {
+    pub(super) fn read_checksummed(
+        &self,
+        slot: &ChunkSlot,
+        caching: Caching,
+    ) -> Result<Option<ServedChunk>> {
         if let Some(chunk) = self.cache.get(slot.position) {
             return Ok(Some(chunk.into()));
         }
-        let Some(mut bytes) = self.read_bytes(slot, size_of::<Checksum>())? else {
+        let Some(mut bytes) = self.read_bytes(slot, size_of::<Checksum>(), caching)? else {
             return Ok(None);
         };
         let trailer = bytes.split_off(slot.descriptor.byte_count as usize);
         let (digest, checksum) = (slot.descriptor.digest, crc32fast::hash(&bytes));
-        let is_intact = trailer == slot.compute_checksum(checksum);
-        Ok(is_intact.then(|| ServedChunk { digest, checksum, bytes: bytes.into() }))
+        let is_intact = *trailer == slot.compute_checksum(checksum);
+        Ok(is_intact.then(|| ServedChunk { digest, checksum, bytes }))
     }
 
     /// Returns those of the `slots`, each of which is continued by the next, whose chunks the device
@@ -396,16 +400,23 @@ impl ChunkLog {
         Ok(damaged)
     }
 
-    fn read_bytes(&self, slot: &ChunkSlot, trailer_length: usize) -> Result<Option<Vec<u8>>> {
+    fn read_bytes(
+        &self,
+        slot: &ChunkSlot,
+        trailer_length: usize,
+        caching: Caching,
+    ) -> Result<Option<Bytes>> {
+        let (path, offset) = (format_path(slot.get_segment()), slot.get_file_offset());
         let length = slot.descriptor.byte_count as usize + trailer_length;
-        self.directory.read_range(&format_path(slot.get_segment()), slot.get_file_offset(), length)
+        match caching {
+            Caching::Keep => Ok(self.directory.read_range(&path, offset, length)?.map(Bytes::from)),
+            Caching::Bypass => self.directory.read_from_device(&path, offset, length),
+        }
     }
 
     /// Like [`Self::read_uncached`], for a chunk that is read once. It does not fill the page cache.
     pub(super) fn read_from_device(&self, slot: &ChunkSlot) -> Result<Option<VerifiedChunk>> {
-        let (path, length) = (format_path(slot.get_segment()), slot.descriptor.byte_count as usize);
-        let bytes = self.directory.read_from_device(&path, slot.get_file_offset(), length)?;
-        Ok(bytes.and_then(|bytes| slot.verify_bytes(bytes)))
+        Ok(self.read_bytes(slot, 0, Caching::Bypass)?.and_then(|bytes| slot.verify_bytes(bytes)))
     }
 
     /// Returns the segment of `slot`, and the chunk's offset in it.
@@ -415,7 +426,7 @@ impl ChunkLog {
     }
 
     pub(super) fn read_uncached(&self, slot: &ChunkSlot) -> Result<Option<VerifiedChunk>> {
-        Ok(self.read_bytes(slot, 0)?.and_then(|bytes| slot.verify_bytes(bytes.into())))
+        Ok(self.read_bytes(slot, 0, Caching::Keep)?.and_then(|bytes| slot.verify_bytes(bytes)))
     }
 
     pub(super) fn has_unsynced(&self) -> bool {

@@ -177,7 +177,8 @@ impl Oracle<'_> {
         for (position, _) in manifest.positions() {
             let chunk = history.get_chunk(position);
             let expected = chunk.clone().into();
-            self.compare(self.reader.read_chunk_for_peer(position), Some(expected));
+            self.compare(self.reader.read_chunk_for_peer(position), Some(expected.clone()));
+            self.compare(self.reader.read_chunk_for_fast_peer(position), Some(expected));
             self.compare(self.reader.read_chunk(position), Some(chunk));
         }
         let sample = history.updates.iter().filter(|saved| saved.checkpoint == number).step_by(5);
