@@ -15,7 +15,7 @@ use quorumsync_wire::PackedHeader;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     sync::OwnedSemaphorePermit,
-    time::{Instant, timeout},
+    time::{Instant, timeout, timeout_at},
 };
 
 use crate::{
@@ -23,12 +23,12 @@ use crate::{
     arrival::ArrivalReporter,
     error::catch_panic,
     frame::{
-        CERTIFICATE_TAG, Frame, GENESIS_KEYS_TAG, append_bytes, check_length, read_body,
+        CERTIFICATE_TAG, Frame, GENESIS_KEYS_TAG, IDLE_TAG, append_bytes, check_length, read_body,
         read_length,
     },
     handshake::{AuthenticatedPeer, Stream},
     link::{ConnectionHandle, Direction, Link, QueuedFrame},
-    liveness::{HEARTBEAT_INTERVAL, HeartbeatLimit, STALL_TIMEOUT},
+    liveness::{HEARTBEAT_INTERVAL, HeartbeatLimit, HeartbeatSchedule, STALL_TIMEOUT},
     overhead::OverheadLimit,
     processes::PeerProcess,
     read_threshold::ExpectingReader,
@@ -107,7 +107,7 @@ async fn exchange_frames(
     connection: &Arc<ConnectionHandle>,
     mut stream: Stream,
 ) -> Result<Infallible, ConnectionError> {
-    stream.get_mut().0.configure_for_lane(link.lane)?;
+    stream.get_mut().0.configure_for_lane(link.lane, connection.idle_sides.clone())?;
     match &mut stream {
         Stream::Client(client) => client.get_mut().1.set_buffer_limit(Some(TLS_BUFFER_BYTES)),
         Stream::Server(server) => server.get_mut().1.set_buffer_limit(Some(TLS_BUFFER_BYTES)),
@@ -153,8 +153,11 @@ async fn receive_messages(
             reporter.observe_read(read_length(&mut reader, limits.max_message_bytes)).await?;
         let prefix = &mut [0; PackedHeader::SIZE][..length.min(PackedHeader::SIZE)];
         reporter.observe_read(reader.read_exact(prefix)).await?;
-        if let [] | [GENESIS_KEYS_TAG] = prefix {
-            connection.peer_has_genesis_keys.fetch_or(length > 0, Ordering::Relaxed);
+        connection.idle_sides.set_peer_idle(prefix == [IDLE_TAG]);
+        if let [] | [GENESIS_KEYS_TAG | IDLE_TAG] = prefix {
+            connection
+                .peer_has_genesis_keys
+                .fetch_or(prefix == [GENESIS_KEYS_TAG], Ordering::Relaxed);
             heartbeat_limit.charge_heartbeat().await;
             continue;
         }
@@ -202,6 +205,10 @@ async fn send_frames(
     let (mut handoff, mut has_announced_keys) = (Handoff::default(), false);
     let (packer, identity) = (&endpoint.packer, &endpoint.authenticator.identity);
     let mut announced_credential = identity.credential();
+    // The status reports a stall of an authority's control connection, and agreement needs all lanes.
+    let has_authority = link.peer.is_authority() || identity.node_id().is_authority();
+    let needs_short_timeout = link.is_permanent || (has_authority && link.lane == Lane::Control);
+    let mut heartbeats = HeartbeatSchedule::new(&connection.idle_sides, !needs_short_timeout);
     loop {
         let mut frames = link.take_frames(connection, WRITE_BATCH_BYTES);
         if !has_announced_keys && packer.codec.has_genesis_keys() {
@@ -216,10 +223,14 @@ async fn send_frames(
             frames.push(QueuedFrame { frame, lease: Lease::default() });
         }
         if frames.is_empty() {
-            if timeout(HEARTBEAT_INTERVAL, connection.frames_queued.notified()).await.is_ok() {
+            let deadline = HeartbeatSchedule::compute_deadline(Instant::now());
+            if timeout_at(deadline, connection.frames_queued.notified()).await.is_ok() {
                 continue;
             }
-            frames.push(QueuedFrame { frame: Frame::create_heartbeat(), lease: Lease::default() });
+            let Some(frame) = heartbeats.take_heartbeat() else { continue };
+            frames.push(QueuedFrame { frame, lease: Lease::default() });
+        } else {
+            heartbeats.record_message();
         }
         for QueuedFrame { frame, .. } in &mut frames {
             if let Some(message) = frame.source.take()

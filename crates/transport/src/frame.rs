@@ -15,6 +15,8 @@ pub(crate) const LENGTH_BYTES: usize = size_of::<u32>();
 pub(crate) const GENESIS_KEYS_TAG: u8 = 0x7f;
 /// Precedes a mirror's new certificate. No message has this tag.
 pub(crate) const CERTIFICATE_TAG: u8 = 0x7e;
+/// The heartbeat of a side that is idle. No message has this tag.
+pub(crate) const IDLE_TAG: u8 = 0x7d;
 /// More than any message has before its payload.
 const MAX_HEAD_BYTES: usize = 320;
 

@@ -14,7 +14,7 @@ use quorumsync_types::{
 use tokio::sync::{Notify, Semaphore};
 use tokio_util::sync::CancellationToken;
 
-use crate::{Inbound, LaneLimits, frame::Frame, resolver::KnownAddresses};
+use crate::{Inbound, LaneLimits, frame::Frame, liveness::IdleSides, resolver::KnownAddresses};
 
 /// Each new connection makes the node resend its state, so a peer may open only so many.
 const ACCEPTS_PER_SECOND: u64 = 5;
@@ -34,6 +34,7 @@ pub(crate) struct ConnectionHandle {
     pub closed: CancellationToken,
     /// Whether the peer has announced them on this connection.
     pub peer_has_genesis_keys: AtomicBool,
+    pub idle_sides: Arc<IdleSides>,
 }
 
 impl ConnectionHandle {
@@ -261,6 +262,7 @@ impl Link {
             frames_queued: Notify::new(),
             closed: CancellationToken::new(),
             peer_has_genesis_keys: AtomicBool::new(false),
+            idle_sides: Arc::default(),
         });
         state.connections.push(connection.clone());
         drop(state);

@@ -21,7 +21,10 @@ use tokio::{
     net::{TcpListener, TcpSocket, TcpStream},
 };
 
-use crate::{liveness::StallDetector, read_threshold::ReadThreshold};
+use crate::{
+    liveness::{IdleSides, StallDetector},
+    read_threshold::ReadThreshold,
+};
 
 /// Sufficient for all mirrors, or all clients, to reconnect at once.
 const LISTEN_BACKLOG: u32 = 4096;
@@ -90,8 +93,8 @@ impl Socket {
 
     /// Ends the handshake, and sizes the kernel's buffers. `TCP_USER_TIMEOUT` stays off, because it
     /// also expires while a receiver applies backpressure.
-    pub fn configure_for_lane(&mut self, lane: Lane) -> io::Result<()> {
-        self.stall_detector = Some(StallDetector::new());
+    pub fn configure_for_lane(&mut self, lane: Lane, idle_sides: Arc<IdleSides>) -> io::Result<()> {
+        self.stall_detector = Some(StallDetector::new(idle_sides));
         if lane == Lane::Bulk {
             self.read_size = BULK_READ_BUFFER_BYTES;
         }

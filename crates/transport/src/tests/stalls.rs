@@ -15,7 +15,7 @@ use super::{
 use crate::{
     frame::Frame,
     handshake::Authenticator,
-    liveness::{HEARTBEAT_INTERVAL, STALL_TIMEOUT},
+    liveness::{HEARTBEAT_INTERVAL, HEARTBEATS_UNTIL_IDLE, STALL_TIMEOUT},
 };
 
 /// Returns [`SERVER`], a node that dials it through a proxy, and that proxy.
@@ -142,6 +142,38 @@ async fn idle_connection_is_kept() {
     exchange_message(&mut client, &mut server, Lane::Control).await;
     sleep(STALL_TIMEOUT * 3 / 2).await;
     assert_connection_was_kept([server, client], &proxy);
+}
+
+#[tokio::test]
+async fn connection_with_rare_heartbeats_is_kept_unless_it_stalls() {
+    let start_idle_pair = async || {
+        let (mut server, mut client, proxy) = start_proxied_pair(MIRROR, [Forward; 2]).await;
+        exchange_message(&mut client, &mut server, Lane::Live).await;
+        sleep(HEARTBEAT_INTERVAL * (HEARTBEATS_UNTIL_IDLE + 1)).await;
+        (server, client, proxy)
+    };
+    let stay_idle = async {
+        let (server, client, proxy) = start_idle_pair().await;
+        sleep(STALL_TIMEOUT * 5 / 2).await;
+        assert_connection_was_kept([server, client], &proxy);
+    };
+    let send_slow_record = async {
+        let (mut server, client, proxy) = start_idle_pair().await;
+        let message = create_large_message(1_500 * STALL_TIMEOUT.as_secs() as usize);
+        proxy.set_modes([Slow; 2]);
+        client.transport.send(SERVER, message.clone(), Lease::default());
+        while server.receive_envelope().await.message != message {}
+        assert_connection_was_kept([server, client], &proxy);
+    };
+    let stall = async |modes| {
+        let (mut server, mut client, proxy) = start_idle_pair().await;
+        proxy.set_modes(modes);
+        while matches!(client.receive_event().await, NetworkEvent::Received(_)) {}
+        while matches!(server.receive_event().await, NetworkEvent::Received(_)) {}
+        exchange_message(&mut client, &mut server, Lane::Live).await;
+        assert_eq!(proxy.count_connections(), 2, "{modes:?}");
+    };
+    tokio::join!(stay_idle, send_slow_record, stall([Stall; 2]), stall([Stall, Forward]));
 }
 
 #[tokio::test]
