@@ -30,9 +30,9 @@ pub fn create_runtime(is_mirror: bool) -> io::Result<Runtime> {
     builder.enable_all().on_thread_park(sleep_until_batch_end).build()
 }
 
-/// Returns the number of cores that the workers of the current runtime leave.
-pub(crate) fn count_spare_cores() -> usize {
-    count_cores().saturating_sub(Handle::current().metrics().num_workers())
+/// Tells whether the current runtime has fewer workers than there are cores.
+pub(crate) fn has_spare_cores() -> bool {
+    count_cores() > Handle::current().metrics().num_workers()
 }
 
 pub(crate) fn count_cores() -> usize {

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use quorumsync_types::{
-    InvalidData, MAX_CHUNK_BYTES, OFFSET_BYTES, UpdateView, align_end, split_chunk,
+    InvalidData, MAX_CHUNK_BYTES, OFFSET_BYTES, UpdateView, build_aligned, split_chunk,
 };
 
 use crate::{
@@ -57,14 +57,13 @@ impl Codec {
         let updates = UpdateColumns::read(payload, self.get_genesis_keys(), limit)?;
         let mut offset = (updates.sizes.len() + 1) * OFFSET_BYTES;
         let byte_count = check_limit("chunk size", (offset + updates.byte_count) as u64, limit)?;
-        let mut buffer = Vec::new();
-        let start = align_end(&mut buffer, byte_count);
-        for &size in [0].iter().chain(&updates.sizes) {
-            offset += size as usize;
-            buffer.extend_from_slice(&(offset as u32).to_le_bytes());
-        }
-        updates.write_rows(&mut buffer, |_, _| {});
-        Ok(Bytes::from(buffer).slice(start..))
+        Ok(build_aligned(byte_count, |buffer| {
+            for &size in [0].iter().chain(&updates.sizes) {
+                offset += size as usize;
+                buffer.extend_from_slice(&(offset as u32).to_le_bytes());
+            }
+            updates.write_rows(buffer, |_, _| {});
+        }))
     }
 }
 

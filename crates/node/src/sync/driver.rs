@@ -4,16 +4,11 @@ use std::{sync::Arc, time::Duration};
 
 use futures::FutureExt;
 use quorumsync_storage::{StorageError, StoreWriter};
-use quorumsync_sync::{
-    Action, Command, Completion, Job, ReplyTicket, SyncConfig, SyncMachine, VerificationBatch,
-};
+use quorumsync_sync::{Action, Command, Completion, Job, ReplyTicket, SyncConfig, SyncMachine};
 use quorumsync_transport::Outbound;
 use quorumsync_types::{Contact, DataRequest, Lease, Nonce};
 use tokio::{
-    sync::{
-        Semaphore,
-        mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
-    },
+    sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
     task::JoinSet,
     time::Interval,
 };
@@ -24,7 +19,7 @@ use crate::{
     archive::ARCHIVE_PEER_ID,
     clock::{read_clock, sleep_until},
     memory_budget::MemoryBudget,
-    runtime::{count_spare_cores, postpone_wake_ups},
+    runtime::{has_spare_cores, postpone_wake_ups},
     task::{MAX_EVENT_BATCH, create_status_timer, propagate_panic},
 };
 
@@ -73,7 +68,7 @@ pub fn start(
         ticket_sender,
         sent_tickets,
         jobs: JoinSet::new(),
-        spare_cores: Arc::new(Semaphore::new(count_spare_cores())),
+        has_spare_cores: has_spare_cores(),
         status_timer: create_status_timer(),
         cpu_load: CpuLoad::new(read_clock().monotonic),
     };
@@ -119,7 +114,7 @@ struct Driver {
     ticket_sender: UnboundedSender<ReplyTicket>,
     sent_tickets: UnboundedReceiver<ReplyTicket>,
     jobs: JoinSet<Result<Vec<Completion>, StorageError>>,
-    spare_cores: Arc<Semaphore>,
+    has_spare_cores: bool,
     status_timer: Interval,
     cpu_load: CpuLoad,
 }
@@ -218,18 +213,6 @@ impl Driver {
             .spawn_blocking(move || jobs.into_iter().map(|job| executor.execute(job)).collect());
     }
 
-    /// Uses a worker only while every spare core verifies another batch.
-    fn start_verification(&mut self, batch: VerificationBatch) {
-        let run_batch = || Ok(vec![batch.run()]);
-        match self.spare_cores.clone().try_acquire_owned() {
-            Ok(permit) => self.jobs.spawn_blocking(move || {
-                let _permit = permit;
-                run_batch()
-            }),
-            Err(_) => self.jobs.spawn(async { run_batch() }),
-        };
-    }
-
     fn perform_action(&mut self, action: Action) {
         match action {
             Action::Send(peer, message) => self.outbound.send(peer, message, Lease::default()),
@@ -243,7 +226,11 @@ impl Driver {
             Action::SetAddress(peer, address) => self.outbound.set_address(peer, address),
             Action::DeliverProof(proven) => self.handle.deliver_proof(proven),
             Action::Disconnect(peer) => self.outbound.disconnect(peer),
-            Action::Verify(batch) => self.start_verification(batch),
+            Action::Verify(batch) if self.has_spare_cores => {
+                self.jobs.spawn_blocking(|| Ok(vec![batch.run()]));
+            }
+            // A worker runs a lone batch right after this task, and so wakes no thread for it.
+            Action::Verify(batch) => _ = self.jobs.spawn(async { Ok(vec![batch.run()]) }),
             Action::Execute(job) if StoreTasks::is_store_job(&job) => {
                 self.store_tasks.start_job(job)
             }

@@ -11,7 +11,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use quorumsync_types::{BLOCK_SIZE, align_end};
+use quorumsync_types::{BLOCK_SIZE, build_aligned};
 use rustix::{
     buffer::spare_capacity,
     fs::{AtFlags, statat},
@@ -274,12 +274,21 @@ impl File for DiskFile {
 
 /// Reads whole blocks into aligned memory, and returns their first `length` bytes.
 fn read_blocks(file: &fs::File, offset: u64, length: usize) -> io::Result<Bytes> {
-    let (mut buffer, padded_length) = (Vec::new(), length.next_multiple_of(BLOCK_SIZE));
-    let start = align_end(&mut buffer, padded_length);
-    buffer.resize(start + padded_length, 0);
+    let mut result = Ok(());
+    let padded_length = length.next_multiple_of(BLOCK_SIZE);
+    let bytes = build_aligned(padded_length, |buffer| {
+        let start = buffer.len();
+        buffer.resize(start + padded_length, 0);
+        result = fill_blocks(file, offset, &mut buffer[start..], length);
+    });
+    result.map(|()| bytes.slice(..length))
+}
+
+/// Reads at least `length` bytes into `blocks`.
+fn fill_blocks(file: &fs::File, offset: u64, blocks: &mut [u8], length: usize) -> io::Result<()> {
     let mut read_count = 0;
     while read_count < length {
-        let unread = &mut buffer[start + read_count..];
+        let unread = &mut blocks[read_count..];
         let count = retry_on_intr(|| pread(file, &mut *unread, offset + read_count as u64))?;
         read_count += count;
         // Only the end of the file is not aligned.
@@ -287,7 +296,7 @@ fn read_blocks(file: &fs::File, offset: u64, length: usize) -> io::Result<Bytes>
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
     }
-    Ok(Bytes::from(buffer).slice(start..start + length))
+    Ok(())
 }
 
 fn write_vectored_at(file: &fs::File, mut offset: u64, parts: &[&[u8]]) -> io::Result<()> {

@@ -127,6 +127,9 @@ impl ChunkSlot {
 
 type Checksum = [u8; 4];
 
+/// By segment, an upper bound on [`Seal::last`], which spares most writes a read of the header.
+type SealLimits = BTreeMap<u64, CheckpointNumber>;
+
 /// A chunk for a peer, which compares `bytes` with the certified `digest` itself.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ServedChunk {
@@ -148,7 +151,7 @@ pub(super) struct ChunkLog {
     /// The chunks held beyond the last published checkpoint.
     pending: Mutex<BTreeSet<ChunkPosition>>,
     /// Held while the header block of a segment is read in order to change it.
-    header_lock: Mutex<()>,
+    headers: Mutex<SealLimits>,
     unsynced: UnsyncedSegments,
     written_bytes: AtomicU64,
     cache: Cache<ChunkPosition, VerifiedChunk>,
@@ -170,7 +173,7 @@ impl ChunkLog {
                 segments.iter().map(|segment| (segment.0, None)).collect(),
             ),
             pending: Mutex::default(),
-            header_lock: Mutex::default(),
+            headers: Mutex::default(),
             unsynced: UnsyncedSegments::default(),
             written_bytes: AtomicU64::default(),
             cache: Cache::new(cache_byte_count),
@@ -187,7 +190,7 @@ impl ChunkLog {
 
     /// Frees the blocks through `base` in the segment that continues after it.
     pub(super) fn deallocate_through(&self, base: &CheckpointHeader) -> Result<()> {
-        let (_header_guard, segment) = (self.header_lock.lock(), get_next_segment(base));
+        let (_header_guard, segment) = (self.headers.lock(), get_next_segment(base));
         let (path, range) =
             (format_path(segment), BLOCK_SIZE as u64..compute_file_offset(compute_end_block(base)));
         if range.is_empty() || self.directory.open_readable(&path)?.is_none() {
@@ -237,7 +240,8 @@ impl ChunkLog {
         base: CheckpointNumber,
         stored: &CheckpointHeader,
     ) -> Result<()> {
-        let (_header_guard, path) = (self.header_lock.lock(), format_path(segment));
+        let (mut seal_limits, path) = (self.headers.lock(), format_path(segment));
+        seal_limits.remove(&segment);
         let Some(file) = self.directory.open_readable(&path)? else { return Ok(()) };
         let (last, length) = if segment < get_next_segment(stored) {
             (CheckpointNumber(u64::MAX), file.get_length()?.max(MIN_FULL_SEGMENT_BYTES))
@@ -459,10 +463,11 @@ impl ChunkLog {
 
     /// Opens the segment of `slot`, and writes its header if that is missing or damaged.
     fn open_for_writing(&self, slot: &ChunkSlot) -> Result<DataFile> {
-        let (_header_guard, segment) = (self.header_lock.lock(), slot.get_segment());
+        let (mut seal_limits, segment) = (self.headers.lock(), slot.get_segment());
         let file = match self.unsynced.get_file(segment) {
             Some(file) => file,
             None => {
+                seal_limits.remove(&segment);
                 let path = format_path(segment);
                 let file = self.directory.open_writable(&path, OpenMode::Write)?;
                 let header = self.directory.encode_envelope(KIND, &segment);
@@ -476,7 +481,11 @@ impl ChunkLog {
             }
         };
         // The repair of the file's end would make the seal valid, whatever else is missing.
-        self.remove_seal_if(&file, segment, |seal| slot.position.checkpoint <= seal.last)?;
+        let number = slot.position.checkpoint;
+        if seal_limits.get(&segment).is_none_or(|&limit| number <= limit) {
+            self.remove_seal_if(&file, segment, |seal| number <= seal.last)?;
+            seal_limits.insert(segment, number.previous());
+        }
         Ok(file)
     }
 }

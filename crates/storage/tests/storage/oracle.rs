@@ -176,7 +176,7 @@ impl Oracle<'_> {
         self.compare(window.map(|window| window.manifests()[0].clone()), manifest.clone());
         for (position, _) in manifest.positions() {
             let chunk = history.get_chunk(position);
-            let expected = chunk.clone().into();
+            let expected = quorumsync_storage::ServedChunk::from(chunk.clone());
             self.compare(self.reader.read_chunk_for_peer(position), Some(expected.clone()));
             self.compare(self.reader.read_chunk_for_fast_peer(position), Some(expected));
             self.compare(self.reader.read_chunk(position), Some(chunk));

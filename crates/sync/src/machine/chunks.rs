@@ -1,7 +1,7 @@
 //! A chunk reply's way to the store and to other replicas: it is matched with its request, verified,
 //! cached and announced.
 
-use std::mem;
+use std::{mem, time::Duration};
 
 use quorumsync_types::{
     ChunkReply, DataClaim, DataRequest, MAX_CHUNK_BYTES, NodeId, VerifiedChunk,
@@ -11,7 +11,9 @@ use super::SyncMachine;
 use crate::{Action, CheckedChunk, VerificationBatch, fetch::Key, progress::Mode};
 
 /// About 2 ms of verification, and twice what usually arrives between two advances.
-const MAX_INLINE_CHUNKS: usize = 12;
+const MAX_BATCH_CHUNKS: usize = 12;
+/// More than the resolution of timers, and the time that it takes to read a batch.
+const MAX_INLINE_DELAY: Duration = Duration::from_millis(5);
 
 impl SyncMachine {
     /// Returns whether `reply`, which took `byte_count` bytes on the link, was expected.
@@ -53,19 +55,21 @@ impl SyncMachine {
         true
     }
 
-    /// Verifies a few deferred replies at once, while they are in this core's cache. More show that the
-    /// machine's thread is short of time, and go to the driver, which spreads them over its cores.
+    /// Verifies a few deferred replies at once, while they are in this core's cache. More of them, or a late
+    /// advance, show that the machine's thread is short of time. The driver then spreads them over its cores.
     pub(super) fn start_verifications(&mut self) {
         let mut chunks = mem::take(&mut self.unverified_chunks);
         let (codec, eras) = (self.state.config.codec.clone(), self.state.config.eras.clone());
-        if chunks.len() <= MAX_INLINE_CHUNKS && self.batch_end.is_some() {
+        let is_on_time =
+            self.batch_end.is_some_and(|end| self.state.now() <= end + MAX_INLINE_DELAY);
+        if is_on_time && chunks.len() <= MAX_BATCH_CHUNKS {
             for chunk in chunks.drain(..) {
                 self.handle_checked_chunk(chunk.verify(&codec, &eras));
             }
         }
         while !chunks.is_empty() {
             self.events.actions.push_back(Action::Verify(VerificationBatch {
-                chunks: chunks.drain(..chunks.len().min(MAX_INLINE_CHUNKS / 2)).collect(),
+                chunks: chunks.drain(..chunks.len().min(MAX_BATCH_CHUNKS)).collect(),
                 codec: codec.clone(),
                 eras: eras.clone(),
             }));
