@@ -6,7 +6,10 @@
 use std::{
     io,
     num::NonZero,
-    sync::atomic::{AtomicU64, Ordering},
+    sync::{
+        OnceLock,
+        atomic::{AtomicU64, Ordering},
+    },
     thread,
     time::Duration,
 };
@@ -35,8 +38,10 @@ pub(crate) fn has_spare_cores() -> bool {
     count_cores() > Handle::current().metrics().num_workers()
 }
 
+/// Returns the number of cores at the first call, since later threads may be confined to fewer.
 pub(crate) fn count_cores() -> usize {
-    thread::available_parallelism().map_or(1, NonZero::get)
+    static CORE_COUNT: OnceLock<usize> = OnceLock::new();
+    *CORE_COUNT.get_or_init(|| thread::available_parallelism().map_or(1, NonZero::get))
 }
 
 /// Lets network events accumulate until the monotonic time `batch_end`.
