@@ -32,6 +32,21 @@ saved all.
 deadline expires during a pause of the whole host, when no peer could have sent a heartbeat. Heartbeats hold no lease,
 so they need a rate limit of their own.
 
+## Idle connections
+
+A mirror in a zone of 100 held about 200 connections, and used few of them. Behind a network tunnel in user space, each of their heartbeats
+cost two packets and a wake-up on both machines.
+
+| Option | Result |
+|---|---|
+| A longer interval for all, with the same timeout | Leaves too little margin for a machine that is short of CPU |
+| Close unused lanes | A close that crosses a message loses it, and the next pull would wait for a handshake |
+| Heartbeats only as acknowledgements of messages | A receiver that awaits pushes would not notice a stall |
+| Each side derives idleness from the messages that it has seen | The two sides disagree for as long as a message is queued on a slow link |
+| Each side marks its heartbeats once it has sent no message for 10 s, and both slow down only if both do | Chosen. Any other received byte, even of an incomplete record, restores the short interval |
+
+A stall of such a connection is noticed after 8 s, or 4 to 5 s after its next message. The simulator still uses 4 s for all.
+
 ## Two mirrors with one certificate
 
 Each new connection replaced the other process's, and 37 of 41 reads on the first mirror failed.
