@@ -1,7 +1,7 @@
 //! Batches verified data for the store, and paces commits and maintenance.
 //!
 //! One [`Job::Store`] at a time appends manifests, executes, commits and does maintenance. It also
-//! writes a few chunks, which saves a hand-off. Those of a fast catch-up, and a full batch, go to
+//! writes a few chunks, which saves a hand-off. Those of a fast catch-up, and any that a slow one delays, go to
 //! [`Job::WriteChunks`] instead, which wait for none of that.
 
 use std::{
@@ -42,6 +42,8 @@ pub(crate) struct StoreQueue {
     /// When the running write jobs started, assuming that they complete in that order.
     write_start_times: VecDeque<Duration>,
     writing_bytes: usize,
+    /// When the queued chunks stop waiting for a [`Job::Store`] to take them.
+    write_at: Option<Duration>,
     /// The store has accepted this machine's windows through this checkpoint.
     appended_through: CheckpointNumber,
     /// The checkpoints that write jobs have added to since the last [`Job::Store`] started.
@@ -92,6 +94,7 @@ impl StoreQueue {
             recent_bytes: 0,
             write_start_times: VecDeque::new(),
             writing_bytes: 0,
+            write_at: None,
             appended_through: CheckpointNumber::GENESIS,
             written_checkpoints: BTreeSet::new(),
             executed_through: CheckpointNumber::GENESIS,
@@ -290,7 +293,7 @@ impl StoreQueue {
         let is_idle = self.running_job.is_none();
         let deadlines =
             [self.commit_at, Some(self.maintenance_at)].map(|time| time.filter(|_| is_idle));
-        find_next_deadline(now, deadlines)
+        find_next_deadline(now, deadlines.into_iter().chain([self.write_at]))
     }
 
     /// Chunks accumulate while a write runs, so batches grow with the load. Only a full batch starts
@@ -301,18 +304,23 @@ impl StoreQueue {
         events: &mut Events,
         backlog: &Range<ChunkPosition>,
     ) {
-        while self.chunks.range(backlog.clone()).next().is_some()
-            && (self.queued_bytes >= BATCH_BYTES
-                || (self.is_bulk(state) && self.write_start_times.is_empty()))
-        {
+        let delay = if self.is_bulk(state) { Duration::ZERO } else { TUNING.commit_interval / 5 };
+        while self.chunks.range(backlog.clone()).next().is_some() {
+            let write_at = *self.write_at.get_or_insert(state.now() + delay);
+            let is_due = write_at <= state.now() && self.write_start_times.is_empty();
+            if !is_due && self.queued_bytes < BATCH_BYTES {
+                return;
+            }
             let chunks = self.chunks.extract_if(backlog.clone(), |_, _| true);
             let chunks = take_batch(chunks);
             let byte_count = self.measure_chunks(&chunks);
             self.queued_bytes -= byte_count;
             self.writing_bytes += byte_count;
             self.write_start_times.push_back(state.now());
+            self.write_at = None;
             events.start_job(Job::WriteChunks(ChunkBatch { chunks, byte_count }));
         }
+        self.write_at = None;
     }
 
     /// Tells whether the writes since the last [`Job::Store`] call for another. Execution continues only
