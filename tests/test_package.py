@@ -80,7 +80,7 @@ def test_stored_update_is_saved_once_and_every_read_shows_it(session: Session) -
     assert (receipt.id, receipt.outcome) == (signed.id, "applied")
     mirrors, number = session.mirrors, receipt.checkpoint
     expected = qs.Update(
-        signed.id, receipt.digest, number, "applied", 0, 100, 25, None, "é".encode()
+        signed.id, receipt.digest, number, "applied", 0, "transfer", 100, 25, None, "é".encode()
     )
 
     assert retry_read(lambda: mirrors.get_balance(100)).balance == GENESIS_BALANCE + 25

@@ -11,7 +11,7 @@ from signatures import is_valid_signature
 from slice_proof import verify_slice
 
 HEADER = struct.Struct("<H 32s Q 32s 32s Q I Q Q Q 32s 32s Q 32s")
-ERA_FIELDS = struct.Struct("<I 32s")
+ERA_FIELDS = struct.Struct("<I 32s Q")
 NO_NEXT_ERA = bytes(32)
 CHUNK_DESCRIPTOR = struct.Struct("<32s I I I")
 UPDATE_PREFIX = struct.Struct("<Q Q Q 32x B")
@@ -42,6 +42,7 @@ class Header(NamedTuple):
     state_root: bytes
     era: int = 0
     next_era: bytes = NO_NEXT_ERA
+    rotation_count: int = 0
 
 
 @dataclass(frozen=True)
@@ -238,10 +239,10 @@ def parse_json_field(value: int | str) -> int | bytes:
 
 def encode_header(header: Header) -> bytes:
     if header.format_version == 2:
-        return HEADER.pack(*header[:-2]) + ERA_FIELDS.pack(header.era, header.next_era)
-    is_valid = (header.format_version, header.era, header.next_era) == (1, 0, NO_NEXT_ERA)
+        return HEADER.pack(*header[:-3]) + ERA_FIELDS.pack(*header[-3:])
+    is_valid = (header.format_version, *header[-3:]) == (1, 0, NO_NEXT_ERA, 0)
     require(is_valid, f"checkpoint {header.number} does not fit version {header.format_version}")
-    return HEADER.pack(*header[:-2])
+    return HEADER.pack(*header[:-3])
 
 
 def hash_header(header: Header) -> bytes:

@@ -7,6 +7,7 @@ use quorumsync_types::{testing::*, *};
 
 use crate::{
     archive::{add_directory_archive, edit_settings, run_audit, wait_until_archived},
+    committee_change::Operator,
     fixture::{
         AUTHORITY, MIRROR, create_node_command, create_transfer, retry_while_behind, run_command,
         wait_for_problem, wait_for_status, wait_until_ready,
@@ -170,6 +171,37 @@ async fn emptied_and_corrupted_archives_are_refilled_from_the_one_that_is_intact
             .await;
     }
     wait_until_pruned(&processes, &authorities, last).await;
+}
+
+#[tokio::test]
+async fn headers_from_archives_anchor_a_closed_era_for_a_refill_a_new_mirror_and_a_client() {
+    let (processes, paths) = create_processes(4);
+    let (authorities, mut operator) = (processes.list_authorities(), Operator::new(processes));
+    operator.processes.start_nodes(&authorities);
+    operator.processes.wait_until_active(&authorities).await;
+    let (update, saved) = save_transfer(&operator.processes).await;
+    wait_until_pruned(&operator.processes, &authorities, saved).await;
+    operator.change_era("--rules-version 2", &[]);
+    let processes = &mut operator.processes;
+    let (_, last) = save_transfer(processes).await;
+    wait_until_pruned(processes, &authorities, last).await;
+    processes.kill_nodes(&[AUTHORITY]).await;
+    fs::remove_dir_all(&paths[0]).unwrap();
+    fs::create_dir(&paths[0]).unwrap();
+    processes.start_nodes(&[AUTHORITY, MIRROR]);
+    let command = format!("verify {AUTHORITY}/archive --through {saved}");
+    processes
+        .wait_until("the archive is whole", async |processes| {
+            run_audit(processes, &command).is_ok()
+        })
+        .await;
+    let eras = operator.read_current(MIRROR, last).await;
+    let manifest =
+        operator.processes.connect_to(AUTHORITY).get_verified_manifest(saved, &eras).await;
+    assert_eq!(manifest.unwrap().header.era, EraNumber::GENESIS);
+    let output =
+        operator.run_command(&format!("update {} --verify --at-least {last}", update.id()));
+    assert!(output.unwrap().contains("(verified): applied"));
 }
 
 #[tokio::test]
