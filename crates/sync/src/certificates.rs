@@ -6,8 +6,8 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use quorumsync_types::{
-    Certificate, CheckpointNumber, CheckpointProof, IncidentKind, InvalidData, NodeId, SyncMessage,
-    VerifiedCertificate,
+    CUT_INTERVAL, Certificate, CheckpointNumber, CheckpointProof, IncidentKind, InvalidData,
+    NodeId, SyncMessage, VerifiedCertificate,
 };
 
 use crate::{events::Events, state::State, tuning::TUNING};
@@ -56,7 +56,7 @@ impl CertificateExchange {
             let proof =
                 CheckpointProof { ancestors: Vec::new(), certificate: newest.to_certificate() };
             events.send_message(peer, SyncMessage::Checkpoint(Box::new(proof)));
-            self.next_times.insert(peer, state.now() + TUNING.tick);
+            self.next_times.insert(peer, state.now() + CUT_INTERVAL);
         }
     }
 

@@ -5,14 +5,12 @@
 
 use std::time::Duration;
 
-use quorumsync_types::Now;
+use quorumsync_types::{CUT_INTERVAL, Now};
 
 use crate::tuning::TUNING;
 
 /// Timers are this late on an idle machine.
 const TIMER_TOLERANCE: Duration = Duration::from_millis(4);
-/// A request and its reply wake about this many tasks, each of which waits for a core.
-const WAKE_UPS_PER_ROUND_TRIP: u32 = 10;
 /// The mean lateness covers about this many timers.
 const LATENESS_SAMPLE_COUNT: u32 = 16;
 
@@ -33,16 +31,9 @@ impl Clock {
         Self { reading, paused_time, resumed_at, mean_lateness }
     }
 
-    /// Returns what waiting for the CPU adds to a round trip. That is latency, like distance: it shows
-    /// no full link, and sending less does not shorten it.
-    pub fn estimate_scheduling_delay(&self) -> Duration {
-        let wait_time = self.mean_lateness.saturating_sub(TIMER_TOLERANCE);
-        (wait_time * WAKE_UPS_PER_ROUND_TRIP).min(TUNING.feed_timeout)
-    }
-
     /// Tells whether this process waits for a core: it has just resumed, or its timers are late.
     pub fn is_starved(&self) -> bool {
-        !self.resumed_at.is_zero() && self.now() < self.resumed_at + TUNING.tick
+        !self.resumed_at.is_zero() && self.now() < self.resumed_at + CUT_INTERVAL
             || self.mean_lateness > 2 * TIMER_TOLERANCE
     }
 

@@ -15,8 +15,8 @@ use std::{
 };
 
 use quorumsync_types::{
-    CheckpointNumber, CheckpointProof, CheckpointVote, ForkProof, ForkRecord, IncidentKind,
-    InvalidData, NodeId, SyncMessage,
+    CUT_INTERVAL, CheckpointNumber, CheckpointProof, CheckpointVote, ForkProof, ForkRecord,
+    IncidentKind, InvalidData, NodeId, SyncMessage,
 };
 
 use crate::{
@@ -272,7 +272,7 @@ impl ForkMonitor {
         error: Option<InvalidData>,
     ) {
         let is_invalid = !matches!(error, None | Some(InvalidData::UnknownEra(_)));
-        let delay = if is_invalid { TUNING.long_period } else { 2 * TUNING.tick };
+        let delay = if is_invalid { TUNING.long_period } else { 2 * CUT_INTERVAL };
         self.next_check_times.insert((peer, kind), state.now() + delay);
         if let Some(error) = error {
             events.report_invalid(peer, IncidentKind::InvalidMessage, error);

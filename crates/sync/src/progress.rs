@@ -138,7 +138,7 @@ impl Progress {
         self.least_lag.is_some_and(|(_, since)| since.0 + TUNING.feed_horizon <= self.target.0)
             && self.is_deficit_at_cap()
             && self.snapshot.is_none()
-            && lag <= TUNING.reorder_window_length as u64 / 8
+            && lag <= TUNING.derive_reorder_window_length() as u64 / 8
             && self.estimate_bytes(lag) <= TUNING.reorder_window_bytes / 4
     }
 
@@ -188,14 +188,14 @@ impl Progress {
 
     pub fn set_awaiting_peers(&mut self, is_awaiting: bool, now: Duration) {
         let wait_time = now - self.awaited_peers_at.unwrap_or(now);
-        self.deficit = (self.deficit + wait_time.mul_f64(TUNING.required_pace))
-            .min(4 * TUNING.deficit_threshold);
+        self.deficit =
+            (self.deficit + wait_time.mul_f64(TUNING.required_pace)).min(4 * TUNING.probe_timeout);
         self.awaited_peers_at = is_awaiting.then_some(now);
     }
 
     /// Tells whether peers have delivered less than the required pace.
     pub fn has_deficit(&self) -> bool {
-        self.deficit > TUNING.deficit_threshold
+        self.deficit > TUNING.probe_timeout
     }
 
     pub fn is_deficit_at_cap(&self) -> bool {
@@ -204,7 +204,7 @@ impl Progress {
 
     /// Returns a value from 0, without a deficit, to 1 at the largest.
     pub fn measure_deficit(&self) -> f64 {
-        let threshold = TUNING.deficit_threshold;
+        let threshold = TUNING.probe_timeout;
         self.deficit.saturating_sub(threshold).div_duration_f64(3 * threshold)
     }
 

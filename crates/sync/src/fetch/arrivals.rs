@@ -15,8 +15,6 @@ use crate::{meter::Meter, state::State, tuning::TUNING};
 
 /// The transport closes a connection that delivers no byte for this long.
 const MAX_ARRIVAL_GAP: Duration = Duration::from_secs(4);
-/// A source keeps up with a full link while it has this part of an equal share.
-const MIN_LINK_SHARE: f64 = 0.25;
 
 /// What one connection has reported of its incomplete messages.
 #[derive(Clone, Copy, Debug, Default)]
@@ -102,7 +100,7 @@ impl Arrivals {
         let active_count = active.count();
         self.min_source_rate = (self.capacity)
             .filter(|&capacity| active_count > 0 && 2.0 * rate >= capacity)
-            .map(|capacity| MIN_LINK_SHARE * capacity / active_count as f64);
+            .map(|capacity| capacity / active_count as f64 / f64::from(TUNING.tolerance_factor));
     }
 
     /// Tells whether a recent message of `peer` took long enough to be reported.
@@ -120,7 +118,7 @@ impl Arrivals {
     /// Returns how long a link that is known to be slow takes for `byte_count` bytes, or else zero.
     pub(super) fn estimate_duration(&self, byte_count: u64) -> Duration {
         let seconds = self.capacity.map_or(0.0, |capacity| byte_count as f64 / capacity);
-        Duration::from_secs_f64(seconds.min(TUNING.max_transfer_time.as_secs_f64()))
+        Duration::from_secs_f64(seconds.min(TUNING.long_period.as_secs_f64()))
     }
 
     /// Returns what the link carries before a request expires, or `None` unless it is full.

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use quorumsync_types::{ChunkPosition, Lane};
+use quorumsync_types::{CUT_INTERVAL, ChunkPosition, Lane};
 
 use super::{
     Fetcher, Item, Key,
@@ -38,7 +38,7 @@ impl RetryBudget {
     }
 
     pub fn record_useful_bytes(&mut self, byte_count: usize) {
-        self.refund_bytes((byte_count as f64 * TUNING.retry_share) as u64);
+        self.refund_bytes((byte_count as f64 * TUNING.overhead_share) as u64);
     }
 }
 
@@ -51,16 +51,15 @@ impl Fetcher {
     ) -> Option<Duration> {
         let now = state.now();
         self.requests.review_arrivals(state);
-        let unrequested_count = self.missing.unrequested().view_all().count_positions() as u64;
         let (mut due_ids, mut next_deadline) = (Vec::new(), None);
         for (id, request) in self.requests.iter() {
             // A hedged request can only expire, and a tick comes before that.
             if request.phase == Phase::Hedged
-                && now + TUNING.tick < request.sent_at + TUNING.request_expiry
+                && now + CUT_INTERVAL < request.sent_at + TUNING.request_expiry
             {
                 continue;
             }
-            let deadlines = self.compute_deadlines(state, id, request, unrequested_count);
+            let deadlines = self.compute_deadlines(state, id, request);
             let times = [deadlines.overdue_at, deadlines.hedge_at, deadlines.expires_at];
             if times.into_iter().flatten().any(|time| time <= now) {
                 due_ids.push((request.sent_at, id));
@@ -70,7 +69,7 @@ impl Fetcher {
         due_ids.sort_unstable();
         for (_, id) in due_ids {
             let Some(request) = self.requests.get(id) else { continue };
-            let deadlines = self.compute_deadlines(state, id, request, unrequested_count);
+            let deadlines = self.compute_deadlines(state, id, request);
             next_deadline = find_next_deadline(now, [next_deadline, deadlines.overdue_at]);
             if deadlines.expires_at.is_some_and(|time| time <= now) {
                 let expired = request.item.to_request();
@@ -91,14 +90,12 @@ impl Fetcher {
         next_deadline
     }
 
-    /// A request is hedged once it has taken longer than another kind of source may. A late chunk
-    /// delays nothing while the link has other work, so it then gets a part of that work's time too.
+    /// A request is hedged once it has taken longer than another kind of source may.
     fn compute_deadlines(
         &self,
         state: &State,
         (key, peer): RequestId,
         request: &Request,
-        unrequested_count: u64,
     ) -> Deadlines {
         let arrival = self.requests.find_arrival((key, peer), request, state.now());
         if request.is_verifying
@@ -112,30 +109,21 @@ impl Fetcher {
         let is_last = self.is_last_chunk(state, key);
         let hedge_timeout = match peer.is_authority() || state.progress.has_deficit() {
             true => mirror_timeout.min(authority_timeout),
-            false if is_last => mirror_timeout / TUNING.timeout_factor + TUNING.timeout_margin,
+            false if is_last => mirror_timeout / TUNING.tolerance_factor + TUNING.timeout_margin,
             false => mirror_timeout,
-        };
-        let other_bytes = match key {
-            Key::Window(_) => unrequested_count * state.progress.compute_mean_chunk_bytes(),
-            Key::Chunk(_) if state.progress.is_lagging() => {
-                unrequested_count * request.item.estimate_bytes()
-            }
-            _ => 0,
         };
         // Reads do not wait for a source that a much later request has overtaken, or for a window, which
         // is small near the head.
         let is_urgent = !state.progress.is_lagging()
             && (request.sent_at + TUNING.timeout_margin < self.requests.delivered_through
                 || key.lane() == Lane::Live);
-        let other_work = self.requests.link().estimate_duration(other_bytes).unwrap_or_default();
         let budget_factor =
             if is_last || is_urgent || self.retry_budget.is_available(state) { 1 } else { 4 };
         let path_time = request.compute_path_time(state);
         let start = request.sent_at + 2 * path_time;
         let hedge_at = request.sent_at
             + path_time
-            + (hedge_timeout * budget_factor).min(TUNING.request_expiry)
-            + (other_work / 4).min(TUNING.download_queue_time);
+            + (hedge_timeout * budget_factor).min(TUNING.request_expiry);
         // Other requests become overdue one at a time, like TCP's loss probes (RFC 8985).
         let probe_at = match self.is_delay_remote(state, key, request) {
             true => start,

@@ -119,6 +119,8 @@ pub(super) fn get_checkpoint(position: ChunkPosition) -> CheckpointNumber {
 /// A run is this many adjacent chunks, aligned within their checkpoint. On a fast link its requests, its
 /// replies and its acknowledgement each share one write.
 pub(crate) const RUN_LENGTH: u32 = 4;
+/// No pipeline is shorter.
+pub(crate) const RUN_BYTES: u64 = RUN_LENGTH as u64 * MAX_CHUNK_BYTES as u64;
 
 /// Lists the run that includes `position`.
 pub(crate) fn list_run(position: ChunkPosition) -> impl Iterator<Item = ChunkPosition> {

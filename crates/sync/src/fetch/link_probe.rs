@@ -9,10 +9,10 @@ use std::{collections::BTreeSet, time::Duration};
 use quorumsync_types::{Lane, NodeId};
 
 use super::{
-    Fetcher, MAX_OVERHEAD_SHARE,
+    Fetcher,
     requests::{Phase, RequestId},
 };
-use crate::{events::Events, peers::Peer, state::State};
+use crate::{events::Events, peers::Peer, state::State, tuning::TUNING};
 
 const MAX_PROBE_COUNT: usize = 2;
 
@@ -21,7 +21,7 @@ pub(super) struct LinkProbes {
     request_ids: Vec<RequestId>,
     /// The sources that could have taken the last probe.
     candidates: BTreeSet<NodeId>,
-    /// Keeps probes that duplicate a request within [`MAX_OVERHEAD_SHARE`], apart from those of new sources.
+    /// Keeps probes that duplicate a request within `overhead_share`, apart from those of new sources.
     next_duplicate_at: Duration,
 }
 
@@ -70,7 +70,7 @@ impl Fetcher {
             self.missing.mark_requested(position);
         } else {
             let duration = self.requests.arrivals.estimate_duration(item.estimate_bytes());
-            self.link_probes.next_duplicate_at = now + duration.div_f64(MAX_OVERHEAD_SHARE);
+            self.link_probes.next_duplicate_at = now + duration.div_f64(TUNING.overhead_share);
         }
         self.requests.send_request(state, events, peer, item);
     }

@@ -20,7 +20,6 @@ mod hedging_tests;
 mod item;
 mod link_probe;
 mod log_cache;
-mod lookahead;
 mod missing;
 mod picker;
 mod remote_credit;
@@ -39,7 +38,7 @@ mod windows;
 use std::time::Duration;
 
 pub(crate) use hedging::RetryBudget;
-pub(crate) use item::{Item, Key, RUN_LENGTH, is_snapshot_part, list_run, locate_snapshot_part};
+pub(crate) use item::{Item, Key, RUN_BYTES, is_snapshot_part, list_run, locate_snapshot_part};
 pub(crate) use log_cache::LogCache;
 pub(crate) use missing::MissingChunks;
 use quorumsync_types::{
@@ -56,7 +55,6 @@ use self::{
     arrivals::Arrivals,
     headers::HeaderRequests,
     link_probe::LinkProbes,
-    lookahead::Lookahead,
     picker::Picker,
     requests::{Phase, Request, RequestTable},
     source::Class,
@@ -64,21 +62,13 @@ use self::{
 };
 use crate::{
     ExpectedChunk,
-    estimator::Estimator,
     events::{DeliveryPath, Event, Events},
-    meter::Meter,
     peers::Peer,
     state::State,
     timers::find_next_deadline,
     tuning::TUNING,
     verification::{ReceivedChunk, WrongData},
 };
-
-/// The share of a slow link that audits may take, and likewise the duplicates that probe it.
-const MAX_OVERHEAD_SHARE: f64 = 0.1;
-
-/// A bulk download with less of its pipeline in flight looks for further work.
-const FULL_PIPELINE_SHARE: f64 = 0.95;
 
 #[derive(Debug)]
 pub(crate) struct Fetcher {
@@ -90,15 +80,12 @@ pub(crate) struct Fetcher {
     /// For new checkpoints, and for damaged ones.
     window_cursors: [WindowCursor; 2],
     window_size: WindowSize,
-    /// Keeps audits within [`MAX_OVERHEAD_SHARE`].
+    /// Keeps audits within `overhead_share` of a slow link.
     next_audit_at: Duration,
     audited_at: Duration,
     link_probes: LinkProbes,
     /// The requests of a bulk download are reviewed no earlier than this.
     next_review_at: Duration,
-    /// The highest recent rate of useful bytes.
-    peak_rate: Meter,
-    lookahead: Lookahead,
 }
 
 impl Fetcher {
@@ -115,8 +102,6 @@ impl Fetcher {
             audited_at: Duration::ZERO,
             link_probes: LinkProbes::default(),
             next_review_at: Duration::ZERO,
-            lookahead: Lookahead::default(),
-            peak_rate: Meter::new(TUNING.long_period),
         }
     }
 
@@ -129,9 +114,6 @@ impl Fetcher {
         accepts_chunks: bool,
     ) -> Option<Duration> {
         let action_count = events.actions.len();
-        self.peak_rate.raise_sum(state.progress.useful_bytes.get_rate(state.now()), state.now());
-        let is_full = self.requests.measure_link_use() >= FULL_PIPELINE_SHARE;
-        self.lookahead.update_limit(is_full, self.peak_rate.get_sum(state.now()), state.now());
         let windows = self.request_headers(state, events, windows);
         self.move_window_cursors(windows);
         let review = if state.now() < self.next_review_at {
@@ -165,8 +147,7 @@ impl Fetcher {
     /// Returns how long the machine's inputs may accumulate: the time for one run of a bulk download. That
     /// is a small part of the pipeline and of what the transport buffers.
     pub fn compute_batch_interval(&self, state: &State) -> Duration {
-        let run_bytes = u64::from(RUN_LENGTH) * source::REQUEST_UNIT_BYTES;
-        let interval = self.requests.link().estimate_duration(run_bytes).unwrap_or_default();
+        let interval = self.requests.link().estimate_duration(RUN_BYTES).unwrap_or_default();
         // Timers cannot keep a shorter interval, and a link that fast fills a batch without one.
         let is_useful =
             self.requests.is_bulk_download(state) && interval >= Duration::from_millis(2);
@@ -222,11 +203,6 @@ impl Fetcher {
         )
     }
 
-    /// A mirror that starts among busy peers may never fill its downlink, but most links are symmetric.
-    pub fn observe_uplink(&mut self, estimator: &Estimator, now: Duration) {
-        self.picker.record_link_depth(estimator, now);
-    }
-
     /// Tells whether a bulk download finds enough chunks to request.
     pub fn has_bulk_work(&self, state: &State) -> bool {
         self.is_bulk_download(state) && !self.requests.is_link_underused()
@@ -241,21 +217,28 @@ impl Fetcher {
     }
 
     /// Tells whether checkpoint `number` is too far beyond the first gap of a herd's member.
+    ///
+    /// Members that fetch the same range upload to each other from memory, and one that trails has little
+    /// to upload. But a member that is faster than its peers, or started earlier, must not wait for them.
     pub fn is_beyond_lookahead(&self, state: &State, number: CheckpointNumber) -> bool {
-        let progress = &state.progress;
+        let (progress, limit) = (&state.progress, 4 * TUNING.max_pipeline_bytes);
         let distance = number.previous().0.saturating_sub(progress.get_download_base().0);
+        let count_unrequested_bytes = || {
+            let chunk_count = self.missing.unrequested().view_all().count_positions();
+            chunk_count as u64 * progress.compute_mean_chunk_bytes()
+        };
         self.picker.is_in_herd(state)
-            && progress.estimate_bytes(distance) > self.lookahead.get_limit()
+            && progress.estimate_bytes(distance) > limit
+            && (!self.requests.is_link_underused() || 2 * count_unrequested_bytes() > limit)
     }
 
     /// Tells whether further requests would only queue: other sources have chunks to offer, or a herd's
     /// member runs near its peak rate with most of its pipeline queued within the herd.
     pub fn is_link_limited(&self, state: &State) -> bool {
-        let rate = state.progress.useful_bytes.get_rate(state.now());
-        let depth = self.requests.link().compute_depth(TUNING.download_queue_time);
+        let depth = self.requests.link().compute_depth(TUNING.queue_time);
         self.picker.is_link_limited
             || self.picker.is_in_herd(state)
-                && rate > 0.8 * self.peak_rate.get_sum(state.now())
+                && self.requests.measure_shortfall(state.now()) < depth
                 && 2 * self.requests.get_class_bytes(Class::Zone) > depth
     }
 
@@ -277,7 +260,7 @@ impl Fetcher {
         self.audited_at = now;
         let byte_count = 2 * u64::from(chunk.descriptor().byte_count);
         let duration = self.requests.arrivals.estimate_duration(byte_count);
-        self.next_audit_at = now + duration.div_f64(MAX_OVERHEAD_SHARE);
+        self.next_audit_at = now + duration.div_f64(TUNING.overhead_share);
         for is_authority in [true, false] {
             let peers = state.list_usable_peers().filter(|peer| {
                 let is_auditable = match is_authority {
@@ -305,7 +288,7 @@ impl Fetcher {
                 && requests.find_arrival(id, request, now).is_some()
         });
         let factor = 2_u32.saturating_pow(arriving.count() as u32);
-        factor > 1 && now < self.audited_at + TUNING.audit_interval * factor
+        factor > 1 && now < self.audited_at + TUNING.request_expiry * factor
             || requests.iter().any(|(id, request)| requests.is_link_bound(id, request, now))
     }
 

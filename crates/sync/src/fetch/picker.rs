@@ -2,7 +2,7 @@
 //!
 //! A chunk that no cheaper class offers is an *import*. The mirrors that lack it shard the imports
 //! among themselves, so each enters the zone about once. All other chunks are requested from the
-//! source that is expected to deliver soonest: oldest first, or in a herd mostly rarest first.
+//! source that is expected to deliver soonest: oldest first, or in a herd mostly at random.
 
 use std::{cmp::Reverse, collections::BinaryHeap, time::Duration};
 
@@ -12,7 +12,7 @@ use rand_chacha::ChaCha8Rng;
 use strum::EnumCount;
 
 use super::{
-    FULL_PIPELINE_SHARE, Key, MissingChunks,
+    Key, MissingChunks,
     item::{RUN_LENGTH, get_checkpoint, list_run},
     remote_credit::RemoteCredit,
     requests::RequestTable,
@@ -20,19 +20,13 @@ use super::{
 };
 use crate::{
     chunk_set::{ChunkSet, ChunkView, Tiles},
-    estimator::Estimator,
     events::Events,
-    meter::Meter,
     peers::Peer,
     progress::{Mode, is_recent},
     state::State,
     timers::find_next_deadline,
     tuning::TUNING,
 };
-
-/// A source in another zone may be slower than an authority in this one by this share of the time
-/// that all missing chunks need.
-const MAX_DELAY_SHARE: f64 = 0.15;
 
 /// This replica and those of its peers that would import the same chunks from one class.
 #[derive(Clone, Copy, Debug)]
@@ -62,10 +56,6 @@ pub(super) struct Picker {
     next_import_at: Duration,
     /// Whether the last round ended at the link's limit while further sources had work.
     pub is_link_limited: bool,
-    /// Whether this catch-up has had a deficit, which shows that seeds are scarce however many there are.
-    had_deficit: bool,
-    /// The greatest pipeline depth that the link has had in either direction. It decays slowly.
-    peak_depth: Meter,
 }
 
 /// One pass over the sources.
@@ -76,8 +66,6 @@ struct Round<'a> {
     missing: &'a mut MissingChunks,
     /// The responsive peers.
     sources: Vec<(&'a Peer, Class)>,
-    /// See [`Picker::compute_boost`].
-    boost_bytes: u64,
     /// While imports are assigned, the chunks that no cheaper class offers.
     imports: Option<ChunkSet>,
 }
@@ -90,15 +78,7 @@ impl Picker {
             importers: [Importers::ALONE; Class::COUNT],
             next_import_at: Duration::ZERO,
             is_link_limited: false,
-            had_deficit: false,
-            peak_depth: Meter::new(TUNING.long_period),
         }
-    }
-
-    /// Learns the link's capacity from the `estimator` of one direction.
-    pub fn record_link_depth(&mut self, estimator: &Estimator, now: Duration) {
-        let depth = estimator.compute_depth(TUNING.download_queue_time) as f64;
-        self.peak_depth.raise_sum(depth, now);
     }
 
     /// Sends requests until a limit is reached or no source has an unrequested chunk. Returns when an
@@ -111,8 +91,6 @@ impl Picker {
         missing: &mut MissingChunks,
     ) -> Option<Duration> {
         let (now, has_capacity) = (state.now(), requests.has_link_capacity());
-        self.had_deficit = state.progress.mode == Mode::CatchingUp
-            && (self.had_deficit || state.progress.has_deficit());
         if missing.unrequested().is_empty() || !has_capacity && !state.progress.has_deficit() {
             return None;
         }
@@ -123,33 +101,20 @@ impl Picker {
         if state.progress.is_lagging() {
             remove_slow_remote_sources(state, requests, missing, &mut sources);
         }
-        self.record_link_depth(requests.link(), now);
-        let boost_bytes = self.compute_boost(state, requests);
-        let depth = requests.link().compute_depth(TUNING.download_queue_time);
-        requests.boosted_link_bytes = (depth + boost_bytes).min(*TUNING.pipeline_bytes.end());
-        let mut round =
-            Round { state, events, requests, missing, sources, boost_bytes, imports: None };
-        round.requests.min_link_bytes = round.compute_min_link_bytes();
+        self.update_link_limits(state, requests, &sources);
+        let mut round = Round { state, events, requests, missing, sources, imports: None };
         if now < self.next_import_at {
             self.request_offered_chunks(&mut round);
             return Some(self.next_import_at);
         }
         let deadline = self.request_imports(&mut round, Class::Authority, |_| true);
-        let is_bulk = round.requests.is_bulk_download(state);
-        if is_bulk && self.is_in_herd(state) {
+        if round.requests.is_bulk_download(state) && self.is_in_herd(state) {
             self.spend_remote_credit(&mut round);
         }
         self.request_offered_chunks(&mut round);
-        let link_use = round.requests.measure_link_use();
-        let has_space =
-            round.requests.is_link_underused() || is_bulk && link_use < FULL_PIPELINE_SHARE;
-        if state.progress.is_lagging() && has_space {
+        if state.progress.is_lagging() && round.requests.is_link_underused() {
             // Busy sources must not leave the link idle while a mirror of the next class could fill it.
-            // A deep pipeline still fills the link at two thirds, and so needs no other zone.
-            let is_deep = round.requests.is_pipeline_deep();
-            let last_class =
-                if is_deep && link_use > 2.0 / 3.0 { Class::Seed } else { Class::Remote };
-            self.request_imports(&mut round, last_class, Source::has_capacity);
+            self.request_imports(&mut round, Class::Remote, Source::has_capacity);
         }
         if self.is_in_herd(state) {
             self.next_import_at = now + TUNING.timeout_margin / 10;
@@ -161,16 +126,31 @@ impl Picker {
         state.progress.mode == Mode::CatchingUp && self.importers[Class::Remote as usize].count > 1
     }
 
-    /// Returns the bytes to request beyond the link's depth. The busy uplinks of a herd are shared by open
-    /// requests, so a pipeline that followed a falling rate would lower it further. Twice the shortfall
-    /// against the peak makes that feedback negative.
-    fn compute_boost(&self, state: &State, requests: &RequestTable) -> u64 {
-        let depth = requests.link().compute_depth(TUNING.download_queue_time);
-        let shortfall = (self.peak_depth.get_sum(state.now()) as u64).saturating_sub(depth);
-        if self.is_in_herd(state) { 2 * shortfall } else { 0 }
+    /// Raises the link's limit above its measured depth.
+    ///
+    /// Busy uplinks are shared by open requests, so a pipeline that followed a falling rate would lower it
+    /// further. A boost of twice the shortfall against the peak makes that feedback negative.
+    fn update_link_limits(
+        &self,
+        state: &State,
+        requests: &mut RequestTable,
+        sources: &[(&Peer, Class)],
+    ) {
+        let are_sources_busy = self.is_in_herd(state) || state.progress.has_deficit();
+        let boost_bytes = 2 * requests.measure_shortfall(state.now()) * u64::from(are_sources_busy);
+        let depth = requests.link().compute_depth(TUNING.queue_time);
+        requests.boosted_link_bytes = (depth + boost_bytes).min(TUNING.max_pipeline_bytes);
+        // A first burst must keep pace with the ledger.
+        let path_times = (sources.iter())
+            .map(|(peer, _)| requests.get_source(peer.id, Lane::Bulk).estimate_path_time(peer));
+        let burst_time = 2 * path_times.min().unwrap_or_default() + TUNING.queue_time;
+        let burst_bytes = state.progress.get_ledger_rate() * burst_time.as_secs_f64();
+        // The sources' own limits often keep a deep pipeline from using its boost, which is no lack of work.
+        let boosted_bytes = requests.boosted_link_bytes.min(TUNING.derive_deep_pipeline_bytes());
+        requests.min_link_bytes = boosted_bytes.max(burst_bytes as u64);
     }
 
-    /// Asks the current mirrors of other zones for rare chunks.
+    /// Asks the current mirrors of other zones for random chunks.
     fn spend_remote_credit(&mut self, round: &mut Round) {
         let target = round.state.progress.target;
         while round.requests.get_class_bytes(Class::Remote)
@@ -182,7 +162,7 @@ impl Picker {
                     .then_some(peer)
             });
             let Some(peer) = peers.min_by_key(|peer| round.estimate_latency(peer)) else { return };
-            let position = round.choose_rare_chunk(peer, &mut self.rng);
+            let position = round.choose_random_chunk(peer, &mut self.rng);
             if !position.is_some_and(|position| round.request_run(peer, position)) {
                 return;
             }
@@ -200,7 +180,7 @@ impl Picker {
         let mut imports = round.missing.unrequested().clone();
         let classes = [Class::Zone, Class::Seed, Class::Remote, Class::Archive, Class::Authority];
         for &[cheaper, class] in classes[..=last_class as usize].array_windows() {
-            let importers = round.find_importers(class, self.had_deficit);
+            let importers = round.find_importers(class);
             self.importers[class as usize] = importers;
             for (peer, _) in round.sources.iter().filter(|source| source.1 == cheaper) {
                 if is_counted(round.requests.get_source(peer.id, Lane::Bulk)) {
@@ -238,7 +218,7 @@ impl Picker {
             |class| class == Class::Zone || is_urgent,
             |picker, round, peer, class| {
                 if class == Class::Zone && picker.is_in_herd(round.state) {
-                    return round.choose_rare_chunk(peer, &mut picker.rng);
+                    return round.choose_random_chunk(peer, &mut picker.rng);
                 }
                 let position = view_available(round.missing.unrequested(), peer).find_oldest()?;
                 if class == Class::Zone {
@@ -303,8 +283,7 @@ impl Picker {
         })
     }
 
-    /// Each importer may take its share of a class, and its boost from seeds, which are all that a straggler
-    /// has. Authorities alone are known to be mostly honest, so a deficit adds up to one request for each,
+    /// Each importer may take its share of a class. Authorities alone are known to be mostly honest, so a deficit adds up to one request for each,
     /// whatever other peers hold of the link's limit.
     fn has_budget(&self, round: &Round, class: Class) -> bool {
         let (requests, state) = (&round.requests, round.state);
@@ -315,13 +294,7 @@ impl Picker {
         let importer_count = self.importers[class as usize].count;
         // A herd needs slack in its imports. One that fills the peer set has it from members outside that set.
         let share_count = if importer_count > TUNING.mirror_peer_count as u64 { 1 } else { 2 };
-        // Until enough chunks have entered the zone, as at the start, its members have little to trade.
-        let is_starved = class != Class::Authority
-            && requests.is_bulk_download(state)
-            && requests.is_link_underused();
-        let share_count = if is_starved { 4 * share_count } else { share_count };
-        let share_bytes = share_count * requests.compute_link_limit() / importer_count
-            + if class == Class::Seed { round.boost_bytes } else { 0 };
+        let share_bytes = share_count * requests.compute_link_limit() / importer_count;
         let deficit_bytes = || {
             state.progress.measure_deficit()
                 * (state.config.eras.get_committee().size() as u64 * REQUEST_UNIT_BYTES) as f64
@@ -355,25 +328,6 @@ impl Round<'_> {
         has_requested
     }
 
-    /// A first burst must keep pace with the ledger.
-    fn compute_min_link_bytes(&self) -> u64 {
-        let (progress, queue_time) = (&self.state.progress, TUNING.download_queue_time);
-        let get_path_time = |&(peer, _): &(&Peer, Class)| {
-            self.requests.get_source(peer.id, Lane::Bulk).estimate_path_time(peer)
-        };
-        let path_time = self.sources.iter().map(get_path_time).min().unwrap_or_default();
-        let burst_bytes = progress.get_ledger_rate() * (2 * path_time + queue_time).as_secs_f64();
-        // If the link has been far faster, the sources are slow, and the pipeline must not leave one idle.
-        let link_rate = self.requests.get_fastest_reply_rate(self.state.now());
-        let source_bytes = self.sources.len() as u64 * REQUEST_UNIT_BYTES;
-        let are_sources_slow = progress.has_deficit()
-            && link_rate > 16.0 * progress.useful_bytes.get_rate(self.state.now())
-            && link_rate * queue_time.as_secs_f64() > source_bytes as f64;
-        // The sources' own limits often keep a deep pipeline from using its boost, which is no lack of work.
-        let boosted_bytes = self.requests.boosted_link_bytes.min(TUNING.deep_pipeline_bytes);
-        (burst_bytes as u64).max(source_bytes * u64::from(are_sources_slow)).max(boosted_bytes)
-    }
-
     fn estimate_latency(&self, peer: &Peer) -> Duration {
         self.requests.get_source(peer.id, Lane::Bulk).estimate_latency(peer, self.state.now())
     }
@@ -393,7 +347,7 @@ impl Round<'_> {
         holders.map(estimate).min()
     }
 
-    fn find_importers(&self, class: Class, had_deficit: bool) -> Importers {
+    fn find_importers(&self, class: Class) -> Importers {
         let progress = &self.state.progress;
         let newest = self.missing.get_newest().map(get_checkpoint).unwrap_or_default();
         let is_importer = |peer: &Peer| {
@@ -409,38 +363,21 @@ impl Round<'_> {
                 }
         };
         let peers = self.sources.iter().filter(|(peer, other)| *other < class && is_importer(peer));
-        let importers = count_importers(self.state.node_id(), peers.map(|(peer, _)| peer.id));
-        // Many current mirrors are not scarce, unlike those that need their uplinks for their own herd.
-        let seed_count = self
-            .sources
-            .iter()
-            .filter(|(peer, other)| {
-                *other == Class::Seed && is_recent(peer.stored_through, progress.target)
-            })
-            .count();
-        let is_scarce =
-            class != Class::Seed || had_deficit || importers.count > 2 * seed_count as u64;
-        if is_scarce { importers } else { Importers::ALONE }
+        count_importers(self.state.node_id(), peers.map(|(peer, _)| peer.id))
     }
 
-    /// Mirrors that fetch in the same order have nothing to upload to each other. So this samples the first
-    /// two pipelines of the chunks that `peer` offers, and chooses the one with the fewest holders. Some
-    /// requests take the oldest instead, or a common chunk would block the reorder window.
-    fn choose_rare_chunk(&self, peer: &Peer, rng: &mut ChaCha8Rng) -> Option<ChunkPosition> {
+    /// Mirrors that fetch in the same order have nothing to upload to each other. So this chooses at random
+    /// within the first two pipelines of the chunks that `peer` offers. Some requests take the oldest
+    /// instead, or one chunk would block the reorder window.
+    fn choose_random_chunk(&self, peer: &Peer, rng: &mut ChaCha8Rng) -> Option<ChunkPosition> {
         let available = view_available(self.missing.unrequested(), peer);
         let chunk_bytes = self.state.progress.compute_mean_chunk_bytes().max(TUNING.min_cost_bytes);
         let range_length = (2 * self.requests.compute_link_limit() / chunk_bytes) as usize;
         let range_length = range_length.min(available.count_positions());
-        if range_length <= 1 || rng.random_ratio(1, TUNING.rarity_sample_count + 1) {
+        if range_length <= 1 || rng.random_ratio(1, 4) {
             return available.find_oldest();
         }
-        let count_holders = |&position: &ChunkPosition| {
-            let peers = self.sources.iter().filter(|source| source.1 == Class::Zone);
-            peers.filter(|(peer, _)| peer.has_chunk(position)).count()
-        };
-        (0..TUNING.rarity_sample_count)
-            .filter_map(|_| available.list_positions(rng.random_range(0..range_length)).next())
-            .min_by_key(count_holders)
+        available.list_positions(rng.random_range(0..range_length)).next()
     }
 
     /// Chooses a chunk of `available` that few other importers will, and returns when it may be
@@ -516,7 +453,7 @@ fn remove_slow_remote_sources(
     let pace = progress.measure_pace(state.now());
     let rate = progress.get_ledger_rate() * pace.max(1.0);
     let max_latency_s = (latency + TUNING.short_period).as_secs_f64()
-        + byte_count as f64 / rate.max(1.0) * MAX_DELAY_SHARE;
+        + byte_count as f64 / rate.max(1.0) * TUNING.overhead_share;
     sources.retain(|(peer, _)| {
         peer.is_in_zone
             || progress.is_deficit_at_cap() && (peer.id.is_authority() || pace < 1.0)

@@ -14,9 +14,10 @@ pub(super) struct RemoteCredit {
 impl RemoteCredit {
     /// Notes the arrival of `byte_count` missing bytes.
     pub fn record_delivery(&mut self, byte_count: u64, is_remote: bool) {
-        let share = TUNING.herd_remote_share - f64::from(u8::from(is_remote));
+        let share = TUNING.overhead_share - f64::from(u8::from(is_remote));
         // A start imports far more than its share. Unused credit must not allow a burst.
-        let (max_debt, max_credit) = (*TUNING.pipeline_bytes.end(), TUNING.deep_pipeline_bytes);
+        let (max_debt, max_credit) =
+            (TUNING.max_pipeline_bytes, TUNING.derive_deep_pipeline_bytes());
         self.byte_count = (self.byte_count + share * byte_count as f64)
             .clamp(-(max_debt as f64), max_credit as f64);
     }

@@ -10,13 +10,14 @@ use quorumsync_types::{DataRequest, Lane, MirrorId, NodeId, Samples, SyncMessage
 use strum::EnumCount;
 
 use super::{
-    Item, Key,
+    Item, Key, RUN_BYTES,
     arrivals::{Arrival, Arrivals},
     source::{Class, REQUEST_UNIT_BYTES, Source},
 };
 use crate::{
     estimator::{Estimator, Sample, Transfer},
     events::{Event, Events},
+    meter::Meter,
     peers::Peer,
     progress::Mode,
     state::State,
@@ -94,8 +95,8 @@ pub(super) struct RequestTable {
     pub replied_at: Duration,
     /// When the newest of the delivered chunks was requested.
     pub delivered_through: Duration,
-    /// The bytes per second of the fastest chunk, and when that stops counting.
-    fastest_reply: (f64, Duration),
+    /// The greatest depth that the link or a lone reply has shown. It decays slowly.
+    peak_depth: Option<Meter>,
     /// When a request last became overdue.
     pub last_overdue_at: Duration,
 }
@@ -167,11 +168,8 @@ impl RequestTable {
 
     /// Returns the bytes of pending requests that keep the link busy.
     pub fn compute_link_limit(&self) -> u64 {
-        let bounds = &TUNING.pipeline_bytes;
-        self.link
-            .compute_depth(TUNING.download_queue_time)
-            .max(self.min_link_bytes)
-            .clamp(*bounds.start(), *bounds.end())
+        let depth = self.link.compute_depth(TUNING.queue_time);
+        depth.max(self.min_link_bytes).clamp(RUN_BYTES, TUNING.max_pipeline_bytes)
     }
 
     /// Tells whether this replica is far behind on a fast link. It then requests runs and handles its
@@ -181,7 +179,7 @@ impl RequestTable {
     }
 
     pub fn is_pipeline_deep(&self) -> bool {
-        self.compute_link_limit() > TUNING.deep_pipeline_bytes
+        self.compute_link_limit() > TUNING.derive_deep_pipeline_bytes()
     }
 
     /// Returns the share of the link's limit that is in flight.
@@ -193,9 +191,10 @@ impl RequestTable {
         self.measure_link_use() < 0.75
     }
 
-    /// Returns a rate that the link has reached within `long_period`, in bytes per second.
-    pub fn get_fastest_reply_rate(&self, now: Duration) -> f64 {
-        if now < self.fastest_reply.1 { self.fastest_reply.0 } else { 0.0 }
+    /// Returns the bytes by which the link's depth is below its peak.
+    pub fn measure_shortfall(&self, now: Duration) -> u64 {
+        let peak_depth = self.peak_depth.map_or(0.0, |peak| peak.get_sum(now));
+        (peak_depth as u64).saturating_sub(self.link.compute_depth(TUNING.queue_time))
     }
 
     pub fn has_link_capacity(&self) -> bool {
@@ -217,8 +216,7 @@ impl RequestTable {
     /// Returns `None` unless the source is sending the reply to `request`, or one that precedes it.
     pub fn find_arrival(&self, id: RequestId, request: &Request, now: Duration) -> Option<Arrival> {
         Some(self.arrivals.get_arrival((id.1, id.0.lane()))).filter(|arrival| {
-            now < arrival.active_until.min(request.sent_at + TUNING.max_transfer_time)
-                && arrival.total_bytes <= request.max_arrival_bytes
+            now < arrival.active_until && arrival.total_bytes <= request.max_arrival_bytes
         })
     }
 
@@ -244,10 +242,11 @@ impl RequestTable {
         let [own, other] =
             [is_authority, !is_authority].map(|index| latencies[usize::from(index)].median);
         let median = own.or(other.filter(|&median| median < TUNING.timeout_margin / 3));
-        let timeout =
-            median.unwrap_or(TUNING.timeout_margin / 3) * TUNING.timeout_factor * count_units(item)
-                + TUNING.timeout_margin
-                + state.estimate_jitter();
+        let timeout = median.unwrap_or(TUNING.timeout_margin / 3)
+            * TUNING.tolerance_factor
+            * count_units(item)
+            + TUNING.timeout_margin
+            + state.estimate_jitter();
         // While reads wait, silent peers must not stretch it.
         if state.progress.is_lagging() { timeout * (1 << self.back_off.0) } else { timeout }
     }
@@ -270,7 +269,7 @@ impl RequestTable {
             DataRequest::Chunk(position) if source.is_open => SyncMessage::ChunkRequest(position),
             request => SyncMessage::Request(request),
         };
-        tracing::trace!(peer = %peer.id, key = ?item.to_key(), ?class, "request");
+        tracing::trace!(node = %state.node_id(), ?now, peer = %peer.id, key = ?item.to_key(), ?class, "request");
         events.send_message(peer.id, message);
         let request = Request {
             class,
@@ -338,7 +337,6 @@ impl RequestTable {
     /// Closes a request that has no valid reply.
     pub fn close_request(&mut self, id: RequestId) -> Option<Request> {
         let phase = self.get(id)?.phase;
-        tracing::trace!(peer = %id.1, key = ?id.0, ?phase, "request closed");
         self.set_phase(id, Phase::Overdue);
         self.get_source_mut(id).overdue_count -= 1;
         Some(Request { phase, ..self.requests.remove(&id)? })
@@ -367,14 +365,16 @@ impl RequestTable {
         is_useful: bool,
     ) -> Option<Request> {
         let (now, request) = (state.now(), self.close_request(id)?);
+        tracing::trace!(node = %state.node_id(), ?now, peer = %id.1, key = ?id.0, latency = ?(now - request.sent_at), "reply");
         let (latency, is_chunk) = (now - request.sent_at, matches!(id.0, Key::Chunk(_)));
         (self.replied_at, self.back_off.0) = (now, 0);
         if is_chunk {
             self.delivered_through = self.delivered_through.max(request.sent_at);
-            let rate = request.item.estimate_bytes() as f64 / latency.as_secs_f64().max(1e-3);
-            if rate > self.get_fastest_reply_rate(now) {
-                self.fastest_reply = (rate, now + TUNING.long_period);
-            }
+            let reply_count =
+                TUNING.queue_time.div_duration_f64(latency.max(TUNING.live_delay_target / 2));
+            let depth = (request.item.estimate_bytes() as f64 * reply_count)
+                .max(self.link.compute_depth(TUNING.queue_time) as f64);
+            self.peak_depth.get_or_insert(Meter::new(TUNING.long_period)).raise_sum(depth, now);
         }
         let is_measurable = request.sent_at >= state.clock.resumed_at;
         if is_measurable && is_useful {
@@ -393,13 +393,7 @@ impl RequestTable {
         source.record_delivery(now);
         source.is_open = true;
         source.received_bytes += request.item.estimate_bytes();
-        if is_measurable && is_chunk {
-            let latency = latency - set_up_time;
-            source.min_latency =
-                Some(source.min_latency.map_or(latency, |known| known.min(latency)));
-        }
-        let round_trip = state.get_round_trip(id.1).max(self.find_min_latency())
-            + state.clock.estimate_scheduling_delay();
+        let round_trip = state.get_round_trip(id.1) + state.estimate_jitter();
         let sample =
             Sample { latency: latency - set_up_time, round_trip, is_demand_limited: false };
         let source = self.get_source_mut(id);
@@ -408,13 +402,6 @@ impl RequestTable {
         let sample = Sample { latency, round_trip: round_trip + set_up_time, is_demand_limited };
         self.link.record_delivery(request.link_transfer, is_measurable.then_some(sample));
         Some(request)
-    }
-
-    /// Returns a delay that all sources have. One source's least latency could be due to the queue of
-    /// this replica's own link, which a deeper pipeline would only lengthen.
-    fn find_min_latency(&self) -> Duration {
-        let latencies = self.sources.values().filter_map(|source| source.min_latency);
-        latencies.min().unwrap_or_default().min(TUNING.max_round_trip)
     }
 }
 

@@ -168,7 +168,7 @@ impl SnapshotDownload {
     fn compute_stall_deadline(&self) -> Duration {
         let factor = 1 + self.failed_round_count;
         (self.active_at.max(self.vouched_at) + TUNING.request_expiry * factor)
-            .min(self.active_at + TUNING.max_transfer_time * factor)
+            .min(self.active_at + TUNING.long_period * factor)
     }
 
     /// Tells whether an honest authority is among the connected sources of the chosen snapshot.

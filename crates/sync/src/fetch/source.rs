@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use quorumsync_types::{DataRequest, MAX_CHUNK_BYTES};
+use quorumsync_types::{CUT_INTERVAL, DataRequest, MAX_CHUNK_BYTES};
 use strum::EnumCount;
 
 use crate::{
@@ -53,11 +53,11 @@ impl Class {
 
     /// Weighs a latency of this class against those of others.
     pub fn to_cost(self, latency: Duration) -> Duration {
-        latency.mul_f64(match self {
-            Self::Zone => 1.0,
-            Self::Seed | Self::Remote | Self::Archive => TUNING.remote_cost_factor,
-            Self::Authority => 2.0 * TUNING.remote_cost_factor,
-        })
+        match self {
+            Self::Zone => latency,
+            Self::Seed | Self::Remote | Self::Archive => latency * TUNING.tolerance_factor,
+            Self::Authority => 2 * latency * TUNING.tolerance_factor,
+        }
     }
 }
 
@@ -69,8 +69,6 @@ pub(super) fn is_far(checkpoint_count: u64, progress: &Progress) -> bool {
 #[derive(Debug, Default)]
 pub(super) struct Source {
     pub estimator: Estimator,
-    /// The latency of its fastest chunk. Unlike a poll's, it includes the server's disk.
-    pub min_latency: Option<Duration>,
     pub measured_at: Duration,
     pub is_open: bool,
     /// The replies on the open connection, by which slow start has grown its congestion window.
@@ -92,8 +90,9 @@ impl Source {
     }
 
     pub fn has_capacity(&self) -> bool {
-        let depth = self.estimator.compute_depth(TUNING.download_queue_time);
-        let limit = depth.min(TUNING.max_queued_requests as u64 * REQUEST_UNIT_BYTES / 2);
+        let depth = self.estimator.compute_depth(TUNING.queue_time);
+        // The rest of its queue at the server is for the last run and for overdue requests.
+        let limit = depth.min(TUNING.max_pipeline_bytes * 2 / 3);
         self.estimator.get_in_flight_bytes() <= limit
     }
 
@@ -129,7 +128,7 @@ impl Source {
     /// Pauses the requests to this source, for longer after each refusal in a row.
     pub fn record_refusal(&mut self, now: Duration) {
         if self.resume_at <= now {
-            self.resume_at = now + TUNING.tick * (1 << self.refusal_count.min(4));
+            self.resume_at = now + CUT_INTERVAL * (1 << self.refusal_count.min(4));
             self.refusal_count += 1;
         }
     }
@@ -144,7 +143,7 @@ impl Source {
 
     pub fn record_expiry(&mut self, request: DataRequest) {
         self.expired_requests.push_front(request);
-        self.expired_requests.truncate(TUNING.max_queued_requests);
+        self.expired_requests.truncate(TUNING.derive_max_queued_requests());
     }
 
     /// Forgets one expired request that passes `is_match`, and returns whether there was one.

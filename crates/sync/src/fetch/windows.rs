@@ -12,10 +12,13 @@ use super::{
 use crate::{
     events::{Event, Events},
     peers::Peer,
-    progress::is_recent,
+    progress::{Mode, RECENT_CHECKPOINT_COUNT, is_recent},
     state::State,
     tuning::TUNING,
 };
+
+/// One window covers the recent checkpoints, and as many that follow while it loads.
+const MIN_WINDOW_LENGTH: u16 = 2 * RECENT_CHECKPOINT_COUNT as u16;
 
 /// The manifests that the machine lacks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,7 +47,7 @@ pub(super) struct WindowSize {
 
 impl Default for WindowSize {
     fn default() -> Self {
-        Self { length: TUNING.first_window_length, bytes_per_manifest: TUNING.min_cost_bytes / 2 }
+        Self { length: MIN_WINDOW_LENGTH, bytes_per_manifest: TUNING.min_cost_bytes / 2 }
     }
 }
 
@@ -69,28 +72,29 @@ impl Fetcher {
     ) -> Option<Duration> {
         let (now, progress) = (state.now(), &state.progress);
         let WindowDemand { first, delay, feed_parent } = demand?;
-        let is_hedge = self.requests.is_requested(Key::Window(first));
-        if is_hedge && !self.needs_second_hedge(state, Key::Window(first))
-            || self.is_in_pending_window(first)
-        {
+        // The link is idle until the first window arrives, so that one is requested from several sources.
+        let is_first = progress.mode == Mode::CatchingUp
+            && progress.count_pending_checkpoints() == 0
+            && self.window_size.length == MIN_WINDOW_LENGTH;
+        let key = Key::Window(first);
+        let needs_request = !self.requests.is_requested(key)
+            || is_first && self.requests.list_peers(key).count() < TUNING.tolerance_factor as usize;
+        if !needs_request || self.is_in_pending_window(first) {
             return None;
         }
-        let allows_authority = !progress.is_lagging() || progress.has_deficit();
-        let choose_source = |allows_authority: bool| {
-            self.choose_source(state, Key::Window(first), |peer, _| {
-                (allows_authority || !peer.id.is_authority()) && Some(peer.id) != feed_parent
-            })
-        };
         // In a herd, a window would wait for its importer, and then get a small share of a full uplink.
         let is_bulk = self.requests.is_bulk_download(state) && !is_recent(first, progress.target);
         let is_idle_source = |peer: &Peer| {
             is_bulk && !peer.id.is_authority() && is_recent(peer.stored_through, progress.target)
         };
-        let peer = (self.choose_source(state, Key::Window(first), |peer, _| is_idle_source(peer)))
-            .or_else(|| choose_source(allows_authority))
-            .filter(|peer| !self.is_set_up_too_long(peer))
-            .or_else(|| choose_source(true))
-            .or_else(|| self.choose_source(state, Key::Window(first), |_, _| true))?;
+        let allows_authority = !progress.is_lagging() || progress.has_deficit() || is_first;
+        let is_allowed = |peer: &Peer, _| {
+            (allows_authority || !peer.id.is_authority()) && Some(peer.id) != feed_parent
+        };
+        let peer = (self.choose_source(state, key, |peer, _| is_idle_source(peer)))
+            .or_else(|| self.choose_source(state, key, is_allowed))
+            .or_else(|| self.choose_source(state, key, |peer, _| Some(peer.id) != feed_parent))
+            .or_else(|| self.choose_source(state, key, |_, _| true))?;
         let draw = (now, self.picker.rng.next_u64());
         let (advertised_at, draw) = *self.window_cursors[index].advertised.get_or_insert(draw);
         // A peer with an open lane usually advertises a new checkpoint sooner than a handshake ends.
@@ -99,17 +103,18 @@ impl Fetcher {
         let is_new = is_recent(first, peer.manifests_through);
         let delay = delay.max(set_up_time.min(TUNING.timeout_margin) * is_new.into());
         let import_delay = compute_import_delay(state, peer, first, draw);
-        let due_at = advertised_at + delay + import_delay * u32::from(!is_idle_source(peer));
+        let due_at =
+            advertised_at + delay + import_delay * u32::from(!is_idle_source(peer) && !is_first);
         if now < due_at {
             return Some(due_at);
         }
         if is_recent(first, progress.target) {
-            self.window_size.length = TUNING.first_window_length;
+            self.window_size.length = MIN_WINDOW_LENGTH;
         }
         let WindowSize { length, bytes_per_manifest } = self.window_size;
         // A window has one connection, and so only a share of the link. It should still cover far more
         // of the ledger's time than its round trip takes.
-        let min_length = u64::from(TUNING.first_window_length)
+        let min_length = u64::from(MIN_WINDOW_LENGTH)
             * (1 + state.get_round_trip(peer.id).div_duration_f64(TUNING.timeout_margin) as u64);
         let max_length =
             (self.requests.compute_link_limit() / 8 / bytes_per_manifest).max(min_length);
@@ -118,7 +123,6 @@ impl Fetcher {
             peer.manifests_through.min(CheckpointNumber(first.0 + u64::from(length) - 1));
         let byte_count = (expected_through.0 - first.0 + 1) * bytes_per_manifest;
         let item = Item::Window(WindowRequest { first, length, expected_through, byte_count });
-        self.retry_budget.charge_bytes(byte_count * u64::from(is_hedge));
         self.requests.send_request(state, events, peer, item);
         None
     }
@@ -130,22 +134,6 @@ impl Fetcher {
             matches!(request.item, Item::Window(window) if window.first < number && number <= window.expected_through)
                 && request.phase == Phase::Pending
         })
-    }
-
-    /// Tells whether a window from a new connection to `peer` could idle the link into a deficit.
-    fn is_set_up_too_long(&self, peer: &Peer) -> bool {
-        let byte_count = u64::from(self.window_size.length) * self.window_size.bytes_per_manifest;
-        self.requests.get_source(peer.id, Lane::Live).estimate_set_up_time(peer, byte_count)
-            > TUNING.deficit_threshold
-    }
-
-    /// The link is idle until the first window arrives, so that one is hedged at two sources at once.
-    fn needs_second_hedge(&self, state: &State, key: Key) -> bool {
-        state.progress.is_lagging()
-            && state.progress.count_pending_checkpoints() == 0
-            && self.window_size.length == TUNING.first_window_length
-            && self.requests.list_peers(key).count() == 2
-            && self.retry_budget.is_available(state)
     }
 
     /// Withdraws the requests for windows that are mostly verified. A peer that trickles manifests so
@@ -182,7 +170,7 @@ impl Fetcher {
         let length = window.manifests().len() as u64;
         // A reply may end early at a size limit, but not within the shortest window.
         let is_truncated = window.last_number() < request.expected_through
-            && length < u64::from(TUNING.first_window_length);
+            && length < u64::from(MIN_WINDOW_LENGTH);
         let is_useful = self.is_needed(&Item::Window(request)) && !is_truncated;
         self.requests.complete_request(state, id, is_useful);
         if is_truncated {

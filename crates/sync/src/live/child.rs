@@ -90,7 +90,7 @@ impl Child {
     pub fn add_held(&mut self, commitments: Vec<CommitmentDigest>, ordered: &OrderedCommitments) {
         let sent_through = self.get_sent_through();
         self.held.retain(|&digest| ordered.is_after(digest, sent_through));
-        let free_count = TUNING.reorder_window_length.saturating_sub(self.held.len());
+        let free_count = TUNING.derive_reorder_window_length().saturating_sub(self.held.len());
         self.held.extend(commitments.into_iter().take(free_count));
     }
 
@@ -129,18 +129,17 @@ impl Child {
         let index = self.markers.iter().position(|marker| marker.nonce == nonce)?;
         let Marker { sent_at, delivery, .. } = self.markers.drain(..=index).next_back()?;
         let latency = state.now() - sent_at;
-        let min_latency = self.min_latency.unwrap_or(TUNING.max_round_trip).min(latency);
+        let min_latency = self.min_latency.unwrap_or(TUNING.derive_max_round_trip()).min(latency);
         self.min_latency = Some(min_latency);
         let round_trip = min_latency.min(state.peers.get_max_round_trip());
-        self.is_late = latency
-            > round_trip + CUT_INTERVAL + state.clock.estimate_scheduling_delay()
-            && !self.is_starting(sent_at, round_trip);
+        self.is_late =
+            latency > round_trip + CUT_INTERVAL && !self.is_starting(sent_at, round_trip);
         Some(delivery)
     }
 
     /// Tells whether an acknowledgement is overdue by `timeout`.
     pub fn is_stalled(&self, now: Duration, timeout: Duration) -> bool {
-        let round_trip = self.min_latency.unwrap_or(TUNING.max_round_trip);
+        let round_trip = self.min_latency.unwrap_or(TUNING.derive_max_round_trip());
         self.markers.front().is_some_and(|&Marker { sent_at, .. }| {
             let round_trip_count = if self.is_starting(sent_at, round_trip) { 4 } else { 2 };
             sent_at + round_trip * round_trip_count + timeout <= now

@@ -226,7 +226,7 @@ impl Refills {
         let demands = if idle.is_empty() { Vec::new() } else { list_demands() };
         for peer in idle {
             let timeout = self.latencies.get(&peer.id).map_or(TUNING.feed_timeout, |&latency| {
-                TUNING.timeout_factor * latency + TUNING.timeout_margin
+                TUNING.tolerance_factor * latency + TUNING.timeout_margin
             });
             let timely = self.requests.values().filter(|request| now < request.sent_at + timeout);
             let requested = BTreeSet::from_iter(timely.flat_map(|request| &request.commitments));

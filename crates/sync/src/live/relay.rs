@@ -11,7 +11,8 @@ use std::{
 };
 
 use quorumsync_types::{
-    FeedOffer, FeedRequest, NodeId, Stripe, StripePosition, SyncMessage, compute_feed_priority,
+    CUT_INTERVAL, FeedOffer, FeedRequest, NodeId, Stripe, StripePosition, SyncMessage,
+    compute_feed_priority,
 };
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
@@ -255,7 +256,7 @@ impl Relay {
         if now < self.next_review_at {
             return;
         }
-        self.next_review_at = now + TUNING.tick;
+        self.next_review_at = now + CUT_INTERVAL;
         let rate = mem::take(&mut self.delivery_rate);
         let late_load = self.sum_load(shares, |child| child.is_late);
         let uplink_load = (f64::from(FULL_LOAD) * rate / state.progress.get_ledger_rate()) as u16;

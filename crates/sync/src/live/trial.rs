@@ -65,7 +65,7 @@ impl RefillTrial {
                 let rate = max_bytes.min(new_bytes as f64) / (now - started_at).as_secs_f64();
                 // A feed that delivers next to nothing is never enough.
                 let min_rate = rate.max(progress.get_ledger_rate() / STRIPE_COUNT as f64).max(1.0);
-                let covered_until = now + TUNING.deficit_threshold / 2 / factor;
+                let covered_until = now + TUNING.probe_timeout / 2 / factor;
                 Phase::FeedAlone { started_at: now, min_rate, covered_until }
             }
             Phase::FeedAlone { started_at, .. } if started_at + TUNING.long_period <= now => {

@@ -21,7 +21,8 @@ impl SyncMachine {
     pub(super) fn has_manifest_capacity(&self) -> bool {
         let progress = &self.state.progress;
         self.snapshot.as_ref().is_none_or(SnapshotDownload::has_window_capacity)
-            && progress.count_pending_checkpoints() < TUNING.reorder_window_length as u64 / 2
+            && progress.count_pending_checkpoints()
+                < TUNING.derive_reorder_window_length() as u64 / 2
             && progress.count_pending_bytes() < 2 * TUNING.reorder_window_bytes
             && self.store_queue.has_space_through(&progress.verified, progress.get_base())
     }
@@ -303,6 +304,6 @@ impl SyncMachine {
                 && header.cumulative_byte_count - stored.cumulative_byte_count
                     <= TUNING.reorder_window_bytes
                 && header.cumulative_chunk_count - stored.cumulative_chunk_count
-                    <= TUNING.reorder_window_length as u64)
+                    <= TUNING.derive_reorder_window_length() as u64)
     }
 }

@@ -12,8 +12,8 @@ mod status;
 use std::{collections::VecDeque, time::Duration};
 
 use quorumsync_types::{
-    CheckpointHeader, CheckpointNumber, Lane, Message, NetworkEvent, NodeId, Now, SyncMessage,
-    VerifiedCertificate, encoded_len,
+    CUT_INTERVAL, CheckpointHeader, CheckpointNumber, Lane, Message, NetworkEvent, NodeId, Now,
+    SyncMessage, VerifiedCertificate, encoded_len,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -311,7 +311,7 @@ impl SyncMachine {
     }
 
     fn schedule_audit(&mut self) {
-        let delay = TUNING.audit_interval.mul_f64(self.rng.random_range(0.25..1.75));
+        let delay = TUNING.request_expiry.mul_f64(self.rng.random_range(0.25..1.75));
         self.timers.set_deadline(Timer::Audit, self.state.now() + delay);
     }
 
@@ -320,10 +320,10 @@ impl SyncMachine {
         let is_mirror = !state.is_authority();
         let is_tick = self.timers.take_expired(Timer::Tick, now);
         if is_tick {
-            self.timers.set_deadline(Timer::Tick, now + TUNING.tick);
+            self.timers.set_deadline(Timer::Tick, now + CUT_INTERVAL);
             let Progress { mode, stored, .. } = &state.progress;
             let jitter = state.estimate_jitter();
-            tracing::trace!(?mode, ?jitter, stored = %stored.number, "{}", self.fetcher.describe_pipelines(state));
+            tracing::trace!(node = %state.node_id(), ?now, ?mode, ?jitter, stored = %stored.number, "{}", self.fetcher.describe_pipelines(state));
             self.evidence.handle_tick(events, now);
             self.late_claims.handle_tick(events);
             self.era_exchange.handle_tick(state, events);
@@ -339,7 +339,7 @@ impl SyncMachine {
                 .set_deadline(Timer::Discovery, now + self.discovery.request_sample(state, events));
         }
         if self.timers.take_expired(Timer::Announcement, now) {
-            self.timers.set_deadline(Timer::Announcement, now + 4 * TUNING.tick);
+            self.timers.set_deadline(Timer::Announcement, now + 4 * CUT_INTERVAL);
             self.fork.announce_fork(state, events);
         }
         if self.timers.take_expired(Timer::Quota, now) {
@@ -379,7 +379,6 @@ impl SyncMachine {
     fn advance_uploads(&mut self) {
         self.state.progress.announced_through =
             self.advertiser.find_announced_height(&self.state.progress);
-        self.fetcher.observe_uplink(self.uploads.estimator(), self.state.now());
         let live_peers = self.list_live_peers();
         let (state, events) = (&self.state, &mut self.events);
         let is_halted = self.fork.get_forked_at().is_some();

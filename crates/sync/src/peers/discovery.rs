@@ -38,7 +38,7 @@ pub(crate) fn register_with(state: &State, events: &mut Events, peer: NodeId) {
 
 impl Discovery {
     pub fn new(rng: ChaCha8Rng) -> Self {
-        let interval = TUNING.discovery_interval / 100;
+        let interval = TUNING.short_period / 100;
         Self { rng, interval, asked: BTreeSet::new(), sample_count: 0 }
     }
 
@@ -46,7 +46,7 @@ impl Discovery {
     pub fn request_sample(&mut self, state: &State, events: &mut Events) -> Duration {
         let authorities = state.list_usable_peers().filter(|peer| peer.id.is_authority());
         if let Some(&Peer { id, .. }) = authorities.choose(&mut self.rng) {
-            self.interval = (self.interval * 3 / 2).min(TUNING.discovery_interval);
+            self.interval = (self.interval * 3 / 2).min(TUNING.short_period);
             self.asked.insert(id);
             register_with(state, events, id);
             let zone = Some(state.config.contact.zone.clone());
@@ -114,7 +114,7 @@ impl Discovery {
     fn count_missing_herd_peers(&self, state: &State, chosen_count: usize) -> usize {
         let inbound_count = state.peers.iter().filter(|peer| peer.is_inbound).count();
         let is_due = state.progress.mode == Mode::CatchingUp
-            && self.interval >= TUNING.discovery_interval / 4
+            && self.interval >= TUNING.short_period / 4
             && inbound_count > 0;
         let expected_count = TUNING.mirror_peer_count * 7 / 4;
         if is_due { expected_count.saturating_sub(chosen_count + inbound_count) } else { 0 }

@@ -67,7 +67,7 @@ impl Poller {
                 .peers
                 .get(id)
                 .is_some_and(|peer| !peer.is_followed && peer.is_usable(state.now()))
-            && followed.count() < TUNING.followed_authority_count
+            && followed.count() < count_followed_authorities()
         {
             events.emit(Event::Poll { id, follow: true });
         }
@@ -86,6 +86,11 @@ impl Poller {
             let is_behind = lag > RECENT_CHECKPOINT_COUNT / 2;
             (is_behind, peer.count_failures(state.now()), !peer.is_followed, self.rng.next_u32())
         });
-        authorities.iter().take(TUNING.followed_authority_count).map(|peer| peer.id).collect()
+        authorities.iter().take(count_followed_authorities()).map(|peer| peer.id).collect()
     }
+}
+
+/// The authorities that push their holdings to a replica. All others are polled in turn.
+fn count_followed_authorities() -> usize {
+    TUNING.mirror_peer_count / 8
 }

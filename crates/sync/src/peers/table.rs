@@ -9,7 +9,7 @@ use std::{
 };
 
 use quorumsync_types::{
-    CheckpointNumber, ChunkPosition, Evidence, FeedOffer, Holdings, NodeId, Samples,
+    CUT_INTERVAL, CheckpointNumber, ChunkPosition, Evidence, FeedOffer, Holdings, NodeId, Samples,
     VerifiedEvidence,
 };
 
@@ -140,7 +140,7 @@ impl Peer {
         self.is_height_inferred = false;
         self.feed_offer = holdings.feed_offer.map(|offer| *offer);
         self.local_height_at_report = local_height;
-        let limit = TUNING.reorder_window_length;
+        let limit = TUNING.derive_reorder_window_length();
         for position in holdings.new_chunks.into_iter().take(limit) {
             self.extra_chunks.insert(position);
         }
@@ -267,7 +267,7 @@ impl PeerTable {
     /// Returns the longest round trip that a deadline allows for. Faulty peers cannot raise it.
     pub fn get_max_round_trip(&self) -> Duration {
         let limit = self.committee_round_trip.map(|time| 2 * time + TUNING.timeout_margin / 3);
-        limit.unwrap_or(Duration::MAX).min(TUNING.max_round_trip)
+        limit.unwrap_or(Duration::MAX).min(TUNING.derive_max_round_trip())
     }
 
     /// Returns the round trip to `id`, up to [`Self::get_max_round_trip`]; zero if none is measured.
@@ -300,7 +300,7 @@ impl PeerTable {
             return false;
         }
         record.faults.add_amount(1.0, now);
-        let unit = if has_other_source { TUNING.long_period / 4 } else { TUNING.tick };
+        let unit = if has_other_source { TUNING.long_period / 4 } else { CUT_INTERVAL };
         record.back_off_until = now + unit.mul_f64(record.faults.get_sum(now).powi(2).min(4.0));
         true
     }

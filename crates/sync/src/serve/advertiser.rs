@@ -130,7 +130,7 @@ impl Advertiser {
         } else if state.now() < self.next_push_at {
             return Some(self.next_push_at);
         }
-        let interval = TUNING.push_interval_per_follower * self.followers.len() as u32;
+        let interval = TUNING.timeout_margin * self.followers.len() as u32 / 100;
         // A lagging replica's holdings change all the time, and each push costs every follower CPU time.
         let interval = interval.clamp(TUNING.timeout_margin / 10, TUNING.timeout_margin)
             * if has_bulk_work { 4 } else { 1 }

@@ -32,7 +32,7 @@ impl Client {
         let (now, header) = (state.now(), &state.progress.verified);
         self.quota_bytes += byte_count;
         let ledger_bytes = header.cumulative_byte_count + header.number.0 * TUNING.min_cost_bytes;
-        if self.quota_bytes / TUNING.quota_copy_count
+        if self.quota_bytes / u64::from(TUNING.tolerance_factor)
             > ledger_bytes + header.account_count * size_of::<u64>() as u64
         {
             self.excess.charge(now, byte_count);

@@ -39,7 +39,7 @@ impl IngressLimiter {
     /// Charges for an admitted message that was of no use.
     pub fn charge_unexpected(&mut self, now: Duration, sender: NodeId, byte_count: usize) {
         self.get_bucket(sender)
-            .charge(now, TUNING.control_message_tokens + count_byte_tokens(byte_count));
+            .charge(now, count_byte_tokens(TUNING.min_cost_bytes as usize + byte_count));
     }
 
     /// Charges for a reply that bypasses the server's queues, which caps those at 64 KB/s.
@@ -69,7 +69,7 @@ fn compute_cost(message: &Message, byte_count: usize) -> u64 {
     // An honest peer sends a frequent message at most 70 times a second, and a rare one a few times.
     // Proofs may arrive unsolicited, and checking one can take a certificate's worth of signatures.
     let [frequent_cost, rare_cost, proof_cost] =
-        [1, 5, 50].map(|factor| factor * TUNING.control_message_tokens);
+        [1, 16, 128].map(|factor| factor * count_byte_tokens(TUNING.min_cost_bytes as usize));
     let base_cost = match message {
         SyncMessage::Updates(reply) if reply.claim.claim.is_contradictory() => proof_cost,
         SyncMessage::Window(_)

@@ -12,7 +12,7 @@ use std::{
 
 use quorumsync_types::{Lane, NodeId, SyncMessage};
 
-use crate::{events::Events, state::State, tuning::TUNING};
+use crate::{events::Events, fetch::RUN_BYTES, state::State, tuning::TUNING};
 
 /// The requests of about two seconds, so that a distant peer's answer still finds its own.
 const MAX_REQUEST_COUNT: usize = 50;
@@ -56,7 +56,7 @@ impl LiveDelay {
 
     pub fn set_peers(&mut self, peers: Vec<NodeId>, in_flight_bytes: u64) {
         if self.peers.is_empty() {
-            self.limit_bytes = in_flight_bytes.max(TUNING.pipeline_bytes.start() / 4);
+            self.limit_bytes = in_flight_bytes.max(RUN_BYTES / 4);
         }
         if in_flight_bytes == 0 && std::mem::take(&mut self.is_base_stale) {
             (self.base_latencies, self.requests, self.is_sampling) = Default::default();
@@ -73,7 +73,8 @@ impl LiveDelay {
         let index = self.requests.iter().position(|request| request.0 == nonce);
         let Some(index) = index.filter(|_| is_sampled) else { return is_sampled };
         let latency = state.now() - self.requests[index].1;
-        let base_latency = self.base_latencies.entry(peer).or_insert(TUNING.max_round_trip);
+        let base_latency =
+            self.base_latencies.entry(peer).or_insert(TUNING.derive_max_round_trip());
         *base_latency = latency.min(*base_latency);
         if index == 0 && self.is_sampling {
             if latency <= self.compute_max_latency(state, self.base_latencies[&peer]) {
@@ -127,7 +128,7 @@ impl LiveDelay {
             return self.requested_at + TUNING.request_expiry;
         };
         // Without any answer, a further request would only join the queue.
-        let queue_time = TUNING.download_queue_time * u32::from(!self.has_late_answer);
+        let queue_time = TUNING.queue_time * u32::from(!self.has_late_answer);
         self.requested_at + self.compute_max_latency(state, base_latency) + queue_time
     }
 

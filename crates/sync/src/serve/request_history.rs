@@ -30,7 +30,7 @@ impl RequestHistory {
     }
 
     pub fn is_flooding(&self, now: Duration) -> bool {
-        self.repeats.get_sum(now) >= TUNING.flood_threshold
+        self.repeats.get_sum(now).round() >= TUNING.tolerance_factor.into()
     }
 
     /// Lets the peer retry a window that it was not sent.
@@ -58,7 +58,7 @@ impl RequestHistory {
             _ => return,
         };
         // Concurrent reconciliations may be out of order, so progress makes up for a part of a repeat.
-        let excess = self.repeats.get_sum(now) - 2.0 * TUNING.flood_threshold;
+        let excess = self.repeats.get_sum(now) - f64::from(2 * TUNING.tolerance_factor - 1);
         // An audit requests an old chunk too, but too rarely to reach the threshold at this weight.
         let weight = if matches!(request, DataRequest::Chunk(_)) { 0.2 } else { 1.0 };
         self.repeats.add_amount(if is_repeat { (-excess).min(weight) } else { -0.1 }, now);
@@ -76,7 +76,7 @@ mod tests {
         let mut history = RequestHistory::new();
         for index in 0..100 {
             let (now, checkpoint) =
-                (TUNING.audit_interval * index, CheckpointNumber(1000 + u64::from(index)));
+                (TUNING.request_expiry * index, CheckpointNumber(1000 + u64::from(index)));
             history.record_request(&DataRequest::Sketch { checkpoint, cell_count: 64 }, now);
             let position = ChunkPosition { checkpoint: CheckpointNumber(1), index: 0 };
             history.record_request(&DataRequest::Chunk(position), now);

@@ -19,7 +19,6 @@ use super::{
 };
 use crate::{
     Action, ReplyTicket, SyncConfig,
-    estimator::Estimator,
     events::Events,
     fetch::list_run,
     progress::{Progress, is_recent},
@@ -57,7 +56,8 @@ pub(crate) struct UploadScheduler {
 
 impl UploadScheduler {
     pub fn new(config: &SyncConfig, rng: ChaCha8Rng) -> Self {
-        let limits = FairQueueLimits { max_items: TUNING.max_queued_requests, max_cost: u64::MAX };
+        let limits =
+            FairQueueLimits { max_items: TUNING.derive_max_queued_requests(), max_cost: u64::MAX };
         Self {
             cache: ChunkCache::new(config.chunk_cache_bytes as u64),
             live_queue: FairQueue::new(limits),
@@ -106,7 +106,7 @@ impl UploadScheduler {
             _ => false,
         };
         if is_urgent && !state.is_authority() && weight > TUNING.min_weight {
-            weight *= TUNING.urgent_weight_factor;
+            weight /= TUNING.min_weight;
         }
         if state.is_member(peer) && !state.peers.is_banned(peer) {
             // Authorities together get half of the bytes, however many mirrors ask.
@@ -191,10 +191,6 @@ impl UploadScheduler {
         let is_closed = self.window.live_delay.get_limit() <= MAX_CHUNK_BYTES as u64
             && !self.window.spare_uplink.is_active();
         self.window.count_in_flight() > min_bytes && !is_closed
-    }
-
-    pub fn estimator(&self) -> &Estimator {
-        self.window.estimator()
     }
 
     pub fn start_quota_period(&mut self) {
@@ -309,9 +305,10 @@ impl UploadScheduler {
         let idle_rate = if self.is_feed_congested {
             TUNING.min_cost_bytes as f64
         } else {
-            TUNING.idle_min_rate
+            MAX_CHUNK_BYTES as f64 / TUNING.queue_time.as_secs_f64()
         };
-        let rate = idle_rate.max(state.progress.get_ledger_rate() * TUNING.min_rate_share);
+        let gain_rate = state.progress.get_ledger_rate() * (TUNING.required_pace - 1.0);
+        let rate = idle_rate.max(2.0 * gain_rate);
         if state.is_authority() { rate } else { rate / 2.0 }
     }
 
@@ -382,9 +379,8 @@ impl UploadScheduler {
         };
         // A slow disk must not delay the replies that are in memory.
         let may_start = |request: &DataRequest| {
-            let limits = [TUNING.max_running_reads, TUNING.max_running_archive_reads];
             let index = usize::from(is_archive_read(state, request));
-            self.running_job_counts[index] < limits[index]
+            self.running_job_counts[index] < list_job_limits()[index]
                 || matches!(*request, DataRequest::Chunk(position) if self.cache.contains(position))
         };
         let mut queues = [(&mut self.live_queue, false), (&mut self.queue, true)];
@@ -413,6 +409,12 @@ impl ReplyTicket {
     fn get_flow(&self) -> FlowId {
         FlowId { peer: self.peer, lane: self.lane }
     }
+}
+
+/// Archive reads have their own limit, so that they delay no other reply. They wait for a network, like a
+/// download, and may fill a deep pipeline.
+fn list_job_limits() -> [usize; 2] {
+    [TUNING.max_running_reads, TUNING.derive_deep_pipeline_bytes() as usize / MAX_CHUNK_BYTES]
 }
 
 fn is_archive_read(state: &State, request: &DataRequest) -> bool {
@@ -495,7 +497,7 @@ mod tests {
                 counts[usize::from(ticket.is_archive_read)] += 1;
             }
         }
-        assert_eq!(counts, [TUNING.max_running_reads, TUNING.max_running_archive_reads]);
+        assert_eq!(counts, [8, 32]);
     }
 
     #[test]
@@ -503,7 +505,7 @@ mod tests {
         let mut state = create_state(&[]);
         state.config.identity = TestLedger::new(1, 4, 2).derive_identity(AuthorityIndex(0)).into();
         let mut scheduler = UploadScheduler::new(&state.config, ChaCha8Rng::seed_from_u64(0));
-        assert_eq!(scheduler.compute_min_rate(&state), TUNING.idle_min_rate);
+        assert_eq!(scheduler.compute_min_rate(&state), 655_360.0);
         scheduler.is_feed_congested = true;
         assert_eq!(scheduler.compute_min_rate(&state), TUNING.min_cost_bytes as f64);
     }

@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use quorumsync_types::MAX_CHUNK_BYTES;
+use quorumsync_types::{CUT_INTERVAL, MAX_CHUNK_BYTES};
 
 use crate::{state::State, tuning::TUNING};
 
@@ -110,7 +110,7 @@ impl SpareUplink {
         let spare_rate = self.uplink_rate - feed_rate;
         let is_useful = spare_rate * BURST_INTERVAL.as_secs_f64() > MAX_CHUNK_BYTES as f64;
         self.spare_rate = if is_useful { spare_rate } else { 0.0 };
-        let is_waiting = start + TUNING.feed_timeout <= end && now < end + TUNING.tick;
+        let is_waiting = start + TUNING.feed_timeout <= end && now < end + CUT_INTERVAL;
         if is_waiting && self.burst.is_none() && self.next_burst_at <= now {
             let duration = BURST_TIME + 2 * latency.min(2 * state.peers.get_max_round_trip());
             let byte_count = (self.uplink_rate * duration.as_secs_f64()) as u64;
@@ -118,7 +118,7 @@ impl SpareUplink {
                 started_at: now,
                 ends_at: now + 2 * duration + TUNING.timeout_margin,
                 unsent_bytes: byte_count
-                    .clamp(2 * MAX_CHUNK_BYTES as u64, *TUNING.pipeline_bytes.end()),
+                    .clamp(2 * MAX_CHUNK_BYTES as u64, TUNING.max_pipeline_bytes),
                 acknowledged_bytes: 0,
                 rate: 0.0,
             });

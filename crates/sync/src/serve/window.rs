@@ -19,6 +19,7 @@ use super::{FlowId, live_delay::LiveDelay, spare_uplink::SpareUplink};
 use crate::{
     estimator::{Estimator, Sample, Transfer},
     events::Events,
+    fetch::RUN_BYTES,
     state::State,
     timers::find_next_deadline,
     tuning::TUNING,
@@ -95,10 +96,6 @@ impl UploadWindow {
         }
     }
 
-    pub fn estimator(&self) -> &Estimator {
-        &self.estimator
-    }
-
     pub fn get_flow(&self, flow: FlowId) -> Flow {
         self.flows.get(&flow).copied().unwrap_or_default()
     }
@@ -109,7 +106,7 @@ impl UploadWindow {
     }
 
     pub fn is_deep(&self) -> bool {
-        self.compute_limit(&self.live_delay) > TUNING.deep_pipeline_bytes
+        self.compute_limit(&self.live_delay) > TUNING.derive_deep_pipeline_bytes()
     }
 
     /// Returns when a reply may start although the feed children allow none.
@@ -166,7 +163,7 @@ impl UploadWindow {
             let sample_at = delay.advance(state, events, || self.rng.next_u64());
             deadline = deadline.into_iter().chain(sample_at).min();
         }
-        let timeout = self.median_latency * TUNING.timeout_factor + TUNING.timeout_margin;
+        let timeout = self.median_latency * TUNING.tolerance_factor + TUNING.timeout_margin;
         let timeout = timeout.min(TUNING.request_expiry);
         for batch in self.batches.iter_mut().filter(|batch| !batch.is_overdue) {
             let overdue_at = batch.sent_at + 2 * batch.round_trip + timeout;
@@ -224,16 +221,16 @@ impl UploadWindow {
     }
 
     fn compute_limit(&self, delay: &LiveDelay) -> u64 {
-        let bounds = &TUNING.pipeline_bytes;
-        let depth = self.estimator.compute_depth(TUNING.upload_queue_time);
-        depth.clamp(*bounds.start(), *bounds.end()).min(delay.get_limit())
+        // It is shorter than a client's pipeline, so that requests wait where weights apply.
+        let depth = self.estimator.compute_depth(TUNING.queue_time * 3 / 4);
+        depth.clamp(RUN_BYTES, TUNING.max_pipeline_bytes).min(delay.get_limit())
     }
 
     pub fn estimate_round_trip(&self, state: &State, flow: FlowId) -> Duration {
         let polled = state.peers.get(flow.peer).and_then(|peer| peer.round_trip);
         // A client must not choose its own timeout.
         let measured = polled.or(self.get_flow(flow).min_latency).unwrap_or_default();
-        measured.min(TUNING.max_round_trip) + state.estimate_jitter()
+        measured.min(TUNING.derive_max_round_trip()) + state.estimate_jitter()
     }
 
     /// Asks for one acknowledgement of each flow's new replies. Returns the earliest time at which one may

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quorumsync_types::{CheckpointNumber, FeedRequest, Stripe, SyncMessage};
+use quorumsync_types::{CUT_INTERVAL, CheckpointNumber, FeedRequest, Stripe, SyncMessage};
 
 use super::Feed;
 use crate::{
@@ -90,7 +90,7 @@ impl Feed {
             uncounted.map(|other| self.shares.get(other.stripe)).sum()
         };
         let choice = self.search.choose_parent(state, (&demand, &self.shares), get_own_load);
-        let timeout = if self.is_link_busy(state) { TUNING.feed_timeout } else { TUNING.tick };
+        let timeout = if self.is_link_busy(state) { TUNING.feed_timeout } else { CUT_INTERVAL };
         let subscription = &mut self.subscriptions[stripe.index()];
         subscription.next_search_at = now + TUNING.frame_delay / 2;
         subscription.next_review_at = now + self.search.draw_delay(TUNING.short_period);
@@ -220,5 +220,5 @@ fn estimate_root_round_trip(state: &State) -> Duration {
     let authorities = state.list_usable_peers().filter(|peer| peer.id.is_authority());
     let round_trip = authorities.filter_map(|peer| peer.round_trip).min();
     let round_trip = round_trip.filter(|_| state.list_usable_peers().any(Peer::is_zone_mirror));
-    round_trip.unwrap_or_default().min(TUNING.max_round_trip)
+    round_trip.unwrap_or_default().min(TUNING.derive_max_round_trip())
 }
