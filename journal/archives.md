@@ -156,8 +156,8 @@ cache, four starts found the one missing segment after 3.5, 3.0, 3.6 and 2.1 s, 
 docs/archives.md has the figures. A directory cost nothing measurable: the medians of p99 were 2,419 and 2,438 ms, and a mirror used 0.13 cores more. One more pair, on a host that stole 2 to 3 cores,
 gave 4,001 against 2,651 ms at 140,000 saved a second, and one at 100,000 a second 1,716 against 1,657 ms. The scenarios' limit of 1,000 ms is missed without archives too.
 
-The bucket first seemed unable to keep up, with a lag of 12 to 20 s. The cause was the server: a new SeaweedFS delays writes for 15 s, even after it has assigned a first file ID. That voided
-the runs on a quiet machine. In the one that archived at all, for its last third, p99 was 1,587 against 1,583 ms. The valid runs shared an overloaded machine with the server, so their rise of 11 and 42% may be CPU contention.
+The bucket first seemed unable to keep up, with a lag of 12 to 20 s. The cause was the server: a new SeaweedFS delays writes for 15 s, even after it has assigned a first file ID. The script now
+waits for that. On an overloaded machine that also ran the server, p99 then rose by 11 and 42%. On a quiet one it did not rise, although the second pair had a contended host.
 
 ## A skip with 100 million accounts
 
