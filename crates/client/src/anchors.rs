@@ -43,7 +43,11 @@ impl NodeClient {
         &self,
         range: HeaderRange,
     ) -> Result<Vec<CheckpointHeader>, ClientError> {
-        let path = format!("v1/checkpoints/{}/headers?last={}", range.first, range.last);
+        let path = format!(
+            "v1/checkpoints/{}/headers?count={}",
+            range.first,
+            range.iter_numbers().count()
+        );
         Ok(decode(&self.fetch_bytes(&path, ReplyLimits::CHUNK).await?)?)
     }
 

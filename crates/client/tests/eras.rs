@@ -168,8 +168,8 @@ async fn closed_era_proves_only_the_balance_that_precedes_its_closing_header() {
         let (next, closing) = (ledger.describe_era(&[4], &[]), *chains[0].last().unwrap());
         ledger.append_transition(ledger.create_transition(next, closing));
         let (reply, headers) = (replies[reply_index].clone(), chains[chain_index].clone());
-        let get_headers = async move |Path(first): Path<usize>, Query(HeadersQuery { last })| {
-            encode(&headers[first - 5..=last as usize - 5].to_vec())
+        let get_headers = async move |Path(first): Path<usize>, Query(HeadersQuery { count })| {
+            encode(&headers[first - 5..][..count as usize].to_vec())
         };
         let router = Router::new()
             .route("/v1/balances", post(async move || Json(reply)))

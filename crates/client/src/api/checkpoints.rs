@@ -39,7 +39,7 @@ impl CheckpointReply {
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct HeadersQuery {
-    /// The last checkpoint, at most 255 after the first.
-    #[param(minimum = 1)]
-    pub last: u64,
+    /// The number of headers.
+    #[param(minimum = 1, maximum = 256)]
+    pub count: u64,
 }

@@ -108,14 +108,17 @@ pub(super) async fn get_headers(
     Path(first): Path<CheckpointNumber>,
     Query(query): Query<HeadersQuery>,
 ) -> HttpResult<Bytes> {
-    let range = HeaderRange { first, last: CheckpointNumber(query.last) };
-    if !range.is_valid() {
-        let detail = format!(
-            "{first} to {} is not a range of 1 to {MAX_RANGE_HEADERS} checkpoints after genesis",
-            range.last
+    if first == CheckpointNumber::GENESIS {
+        return Err(
+            ApiError::invalid_field("number", "0 is genesis; the first checkpoint is 1").into()
         );
-        return Err(ApiError::invalid_field("last", detail).into());
     }
+    if !(1..=MAX_RANGE_HEADERS as u64).contains(&query.count) {
+        let detail = format!("{}, expected 1 to {MAX_RANGE_HEADERS}", query.count);
+        return Err(ApiError::invalid_field("count", detail).into());
+    }
+    let range =
+        HeaderRange { first, last: CheckpointNumber(first.0.saturating_add(query.count - 1)) };
     caller.wait_for_consistency(Consistency::AtLeast(range.last)).await?;
     caller.read_history(move |history| Ok(encode(&history.read_headers(range)?).into())).await
 }
