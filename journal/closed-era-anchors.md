@@ -17,8 +17,8 @@ In the simulator, a mirror that verified by certificate stored 100 false manifes
 The digests are in the `EraTable`, so sync, the archive's refill and a client's mirrors share what any of them has verified. Each 256th is kept for
 good, and 65,536 others until that cache is full. A catch-up of up to four hours so fetches each header once, and a longer one twice.
 
-A window is requested only when every checkpoint at which it can end has its anchor. Holding an unverified window instead would save one round trip, but a
-forged one would occupy that slot. Ranges are items of the fetcher, and so get its timeouts, hedges and takeover by authorities. Sixteen are in flight, each
+A window is requested only when every checkpoint at which it can end has its anchor.
+Ranges are items of the fetcher, and so get its timeouts, hedges and takeover by authorities. Sixteen are in flight, each
 at another source, because new connections start slowly.
 
 Clients anchor by default, since a forged `expired` makes an exchange pay twice. A limit on the distance would not help: the forger chooses the number.
@@ -39,7 +39,9 @@ an outage of 600 s. The slowest mirror's time to `current`, in seconds; the floo
 | `dripping-sources` | 57.2 | 57.7 | 57.9 |
 | `snapshot` | 1.9 | 2.3 | 1.9 |
 
-We blamed the loss in `drip` on ranges that wait for a dripping source. A trace of seed 3 showed every mirror with all 2,395 headers after at most 50 ms, so the cause is unknown.
+We blamed the loss in `drip` on ranges that wait for a dripping source. A trace of seed 3 showed every mirror with all 2,395 headers after at most 50 ms, so that was wrong.
+We then blamed the first window, which by that time goes to a dripping mirror instead of an authority. Requesting it at once, and holding it until its anchor arrived,
+gained nothing: on a later build, the median of seeds 1 and 2 was 65.4 and 65.7 s before and 65.6 and 65.5 s after, against 64.5 and 65.3 s without a change of era. It was not kept.
 
 ## What else the work found
 
