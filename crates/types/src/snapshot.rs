@@ -126,6 +126,13 @@ impl SnapshotDigests {
             "snapshot part count",
             header.number,
         )?;
+        // The digest of both key columns would also give the root as that of the opened keys alone.
+        let has_rotations = self.keys.rotations != Digest::default();
+        require_match(
+            has_rotations == (header.rotation_count > 0),
+            "snapshot rotation digest",
+            header.number,
+        )?;
         let balances_root = match merge_halves(&self.balance_parts) {
             Some([left, right]) => merge_subtrees_root(&left, &right, MODE).into(),
             None => self.balance_parts[0],

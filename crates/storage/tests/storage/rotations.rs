@@ -1,7 +1,9 @@
 //! States with rotated keys.
 
 use quorumsync_storage::{Corruption, MemoryFileSystem};
-use quorumsync_types::{AccountId, CheckpointNumber, SnapshotAssembler, SnapshotPart};
+use quorumsync_types::{
+    AccountId, CheckpointNumber, Digest, KeyDigests, SnapshotAssembler, SnapshotPart,
+};
 
 use crate::{
     damage::assert_repairs,
@@ -61,4 +63,16 @@ fn pruned_store_with_rotations_repairs_each_snapshot() {
         disk.corrupt_file(path, Corruption::Truncate).unwrap();
         assert_repairs(Node::open(&disk, &history).unwrap(), &disk);
     }
+}
+
+#[test]
+fn offer_cannot_pass_the_digest_of_both_key_columns_as_that_of_the_opened_keys() {
+    let history = History::generate_with_rotations(2, Shape::SMALL, 2);
+    let node = Node::open_synced(&MemoryFileSystem::new(1), &history);
+    let mut offer = node.reader.read_past_state(history.get_last_number()).unwrap().create_offer();
+    // These digests give the certified state root, but no part of the rotations matches them.
+    let opened = offer.digests.keys.compute_root();
+    offer.digests.keys = KeyDigests { opened, rotations: Digest::default() };
+    let error = SnapshotAssembler::new(offer, &history.ledger.eras, 6).map(drop).unwrap_err();
+    assert!(error.to_string().contains("snapshot rotation digest"), "{error}");
 }
