@@ -23,7 +23,7 @@ Every rule is one of admission, and execution only appends. Mirrors therefore ne
 | A rotation back to an earlier key | Refused | Its refused, unexpired updates would become valid again |
 | A resend of an update that was saved before the rotation | Answered from the store, also after its expiry | `wrong_key` would make its client pay twice |
 | An update of the new key at a lagging authority | The client needs `wrong_key` from a quorum, not from f + 1 | One lagging authority and f liars would end the attempts for an update that others save |
-| Proof of possession of the new key | Not required | The new key may be offline. Weak keys are refused, which also catches half of all typing errors |
+| Proof of possession of the new key | Not required | The new key may be offline. Weak keys are refused. [Clients check more](bug-mistyped-key-locks-account.md) |
 
 The builder takes the rules version as an argument. Tracking it from closing cuts would have needed a second source after each restart, and a default would fork silently.
 

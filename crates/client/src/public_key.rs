@@ -18,3 +18,13 @@ pub fn validate_public_key(key: PublicKey) -> Result<(), InvalidData> {
     };
     Err(InvalidData::malformed("public key", detail))
 }
+
+/// Also refuses a point outside the subgroup of prime order, which no key generation gives. Only one
+/// in 16 mistyped keys then passes. That costs as much as a signature, so a file of many keys omits it.
+pub(crate) fn validate_generated_key(key: PublicKey) -> Result<(), InvalidData> {
+    validate_public_key(key)?;
+    if CompressedEdwardsY(key.0).decompress().is_some_and(|point| point.is_torsion_free()) {
+        return Ok(());
+    }
+    Err(InvalidData::malformed("public key", format!("no Ed25519 private key gives {key}")))
+}

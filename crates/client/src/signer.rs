@@ -7,7 +7,7 @@ use quorumsync_types::{
 };
 use rand::{RngExt, rand_core::UnwrapErr, rngs::SysRng};
 
-use crate::{api::Timestamp, validate_public_key};
+use crate::{api::Timestamp, public_key::validate_generated_key};
 
 /// When an update stops being admissible.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,7 +41,7 @@ impl Signer {
         expiry: Expiry,
     ) -> Result<Update, InvalidData> {
         if let Operation::RotateKey { key } = operation {
-            validate_public_key(key)?;
+            validate_generated_key(key)?;
         }
         let expires_at_ms = match expiry {
             Expiry::After(ttl) if ttl > self.max_ttl => {

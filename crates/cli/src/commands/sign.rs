@@ -31,9 +31,12 @@ pub struct UpdateArguments {
     /// Open an account for this public key instead; the payer must be the registrar
     #[arg(long, value_name = "PUBLIC_KEY", value_parser = parse_public_key)]
     open_account: Option<PublicKey>,
-    /// Replace the payer's key by this public key instead. Whoever lacks its private key loses the account
-    #[arg(long, value_name = "PUBLIC_KEY", value_parser = parse_public_key)]
-    rotate_key: Option<PublicKey>,
+    /// Replace the payer's key by the key in this private key file instead
+    #[arg(long, value_name = "FILE")]
+    rotate_key: Option<PathBuf>,
+    /// Like --rotate-key, for a private key that is on another machine. A wrong value locks the account for ever
+    #[arg(long, value_name = "PUBLIC_KEY", value_parser = parse_public_key, conflicts_with = "rotate_key")]
+    rotate_to_public_key: Option<PublicKey>,
     /// Text that is saved with the update
     #[arg(long, default_value = "")]
     memo: String,
@@ -51,7 +54,9 @@ pub struct UpdateArguments {
 
 impl UpdateArguments {
     pub fn sign_update(&self, genesis: &Genesis) -> Result<Update> {
-        let operation = match (self.to, self.amount, self.open_account, self.rotate_key) {
+        let held_key = self.rotate_key.as_deref().map(read_key).transpose()?;
+        let new_key = held_key.map(|key| key.public_key()).or(self.rotate_to_public_key);
+        let operation = match (self.to, self.amount, self.open_account, new_key) {
             (Some(payee), Some(amount), None, None) => Operation::Transfer { payee, amount },
             (None, None, Some(key), None) => Operation::OpenAccount { key },
             (None, None, None, Some(key)) => Operation::RotateKey { key },

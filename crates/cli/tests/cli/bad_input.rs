@@ -1,11 +1,12 @@
 use std::{io::Write, net::TcpStream};
 
-use quorumsync::testnet::ReservedPorts;
-use quorumsync_client::{Client, api::*};
+use quorumsync::testnet::{Layout, ReservedPorts};
+use quorumsync_client::{Client, DEFAULT_TTL, Expiry, Signer, api::*};
+use quorumsync_node::files::write_key;
 use quorumsync_types::{testing::TestLedger, *};
 
 use crate::fixture::{
-    AUTHORITY, Cluster, MIRROR, create_command, create_transfer, create_update_id,
+    AUTHORITY, Cluster, MIRROR, create_command, create_transfer, create_update_id, run_command,
 };
 
 #[tokio::test]
@@ -111,4 +112,38 @@ fn an_authority_url_cannot_occur_twice() {
     let urls = ["http://token@127.0.0.1:1", "http://127.0.0.1:1/"].map(|url| url.parse().unwrap());
     let error = Client::new(&TestLedger::new(1, 4, 2).genesis, urls.into()).unwrap_err();
     assert!(error.to_string().ends_with("http://127.0.0.1:1/ occurs twice"), "{error}");
+}
+
+#[test]
+fn rotation_takes_the_new_private_key_file_and_refuses_most_mistyped_public_keys() {
+    let (ledger, root) = (TestLedger::new(1, 4, 2), tempfile::tempdir().unwrap());
+    Layout::create(root.path(), ledger.clone()).unwrap();
+    let [old_key, new_key] = [0, 1].map(|count| ledger.derive_rotated_key(AccountId(1), count));
+    write_key(&root.path().join("old.key"), &old_key).unwrap();
+    write_key(&root.path().join("new.key"), &new_key).unwrap();
+    let sign_rotation = |option: &str| {
+        let arguments = format!("sign --genesis genesis.json --key old.key --from 1 {option}");
+        let line = run_command(create_command(&arguments).current_dir(&root))?;
+        let signed: serde_json::Value = serde_json::from_str(&line).unwrap();
+        let bytes: Base64 = serde_json::from_value(signed["update"].clone()).unwrap();
+        Ok::<_, String>(Update::parse(bytes.0).unwrap().view().operation)
+    };
+    let key = new_key.public_key();
+    for option in ["--rotate-key new.key", &format!("--rotate-to-public-key {key}")] {
+        assert_eq!(sign_rotation(option), Ok(Operation::RotateKey { key }));
+    }
+    sign_rotation(&format!("--rotate-key {key}")).unwrap_err();
+
+    let signer = Signer::new(&ledger.genesis, AccountId(1), old_key);
+    let flip_bit = |index: usize| {
+        let mut mistyped = key;
+        mistyped.0[index / 8] ^= 1 << (index % 8);
+        mistyped
+    };
+    let is_accepted = |&key: &PublicKey| {
+        signer.sign_update(Operation::RotateKey { key }, b"", Expiry::After(DEFAULT_TTL)).is_ok()
+    };
+    // Half of these are curve points, and one in eight of those has the order of a generated key.
+    let accepted_count = (0..256).map(flip_bit).filter(is_accepted).count();
+    assert!(accepted_count < 32, "{accepted_count} of 256");
 }

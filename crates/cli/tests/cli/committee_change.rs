@@ -153,9 +153,9 @@ impl Operator {
     async fn rotate_account_key(&mut self) -> CheckpointNumber {
         let old_key = self.processes.layout.ledger().get_account_key(AccountId(3)).clone();
         files::write_key(&self.directory.join("old.key"), &old_key).unwrap();
-        let new_key = self.run_command("key generate new.key").unwrap();
-        let rotation = format!("submit --key old.key --from 3 --rotate-key {}", new_key.trim());
-        let error = self.run_command(&rotation).unwrap_err();
+        self.run_command("key generate new.key").unwrap();
+        let rotation = "submit --key old.key --from 3 --rotate-key new.key";
+        let error = self.run_command(rotation).unwrap_err();
         assert!(error.contains("needs rules version 2, but this era has version 1"), "{error}");
         self.change_era("--rules-version 2", &[]);
         for name in ["saved", "unsent"] {
@@ -164,7 +164,7 @@ impl Operator {
             self.run_command(&arguments).unwrap();
         }
         let receipt = self.run_command("submit --signed saved.json").unwrap();
-        self.run_command(&rotation).unwrap();
+        self.run_command(rotation).unwrap();
         assert_eq!(self.run_command("submit --signed saved.json").unwrap(), receipt);
         let error = self.run_command("submit --signed unsent.json").unwrap_err();
         assert!(error.contains("payer 3 has rotated its key"), "{error}");
