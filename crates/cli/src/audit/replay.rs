@@ -39,6 +39,8 @@ impl<'a> Replay<'a> {
                 "the snapshot of checkpoint {} is not the certified state",
                 header.number
             );
+            // The snapshot's own header proves nothing: retired keys can certify a child of any era's.
+            log.verify_anchor(&certified)?;
         }
         let mut replay =
             Self { log, header, are_balances_confirmed: !state.has_legacy_root(), state };
@@ -63,7 +65,6 @@ impl<'a> Replay<'a> {
                 })
                 .try_for_each(|result| consume(result?))
         })?;
-        log.verify_anchor(&self.header)?;
         self.state.check_state_root(&self.header)?;
         self.are_balances_confirmed |= !self.state.has_legacy_root();
         Ok(())
@@ -95,6 +96,7 @@ impl<'a> Replay<'a> {
     /// After one error every later call fails too, because its parent is missing.
     fn execute_checkpoint(&mut self, checkpoint: Checkpoint) -> Result<(Checkpoint, Vec<Outcome>)> {
         let header = checkpoint.manifest.header;
+        self.log.verify_anchor(&header)?;
         let effects = self.state.execute_checkpoint(&self.header, &header, &checkpoint.chunks);
         let outcomes = effects.with_context(|| describe_damage(header.number))?.outcomes;
         self.header = header;

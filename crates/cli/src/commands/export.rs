@@ -108,6 +108,13 @@ fn find_checkpoint_at(
         _ => number > log.history.get_pruned_through(),
     };
     ensure!(is_held, "--at {} ms precedes the history, which starts at checkpoint {next}", time.0);
+    // The search has read certified headers, which retired keys may have signed.
+    for number in [number, next].into_iter().filter(|&number| number != CheckpointNumber::GENESIS) {
+        let header = log.read_header(number)?;
+        log.verify_anchor(&header)?;
+        let is_consistent = (header.timestamp_ms > time.0) == (number == next);
+        ensure!(is_consistent, "the source has given two times for checkpoint {number}");
+    }
     Ok(number)
 }
 

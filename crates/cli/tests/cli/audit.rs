@@ -46,15 +46,25 @@ fn store_selected_chunks(
     window_length: usize,
     is_downloaded: fn(&VerifiedChunk) -> bool,
 ) -> TempDir {
+    let certify_window = |window: &[BuiltCheckpoint]| {
+        ledger.certify_window(window.iter().map(|built| built.manifest.clone()).collect())
+    };
+    let windows = Vec::from_iter(checkpoints.chunks(window_length).map(certify_window));
+    store_windows(ledger, checkpoints, &windows, is_downloaded)
+}
+
+fn store_windows(
+    ledger: &TestLedger,
+    checkpoints: Vec<BuiltCheckpoint>,
+    windows: &[VerifiedWindow],
+    is_downloaded: fn(&VerifiedChunk) -> bool,
+) -> TempDir {
     let root = TempDir::new().unwrap();
     Layout::create(root.path(), ledger.clone()).unwrap();
     let file_system = Arc::new(DiskFileSystem::new(root.path().join("data")).unwrap());
     drop(DataDirectory::create(file_system, ledger.eras.ledger_id()).unwrap());
     let mut writer = open_writer(ledger, &root, StoreOptions::default());
-    for window in checkpoints.chunks(window_length) {
-        let manifests = window.iter().map(|built| built.manifest.clone()).collect();
-        writer.append_window(&ledger.certify_window(manifests)).unwrap();
-    }
+    windows.iter().for_each(|window| writer.append_window(window).unwrap());
     for built in checkpoints {
         for chunk in
             built.manifest.verify_chunks(built.chunks).unwrap().into_iter().filter(is_downloaded)
@@ -278,4 +288,81 @@ fn history_that_retired_keys_have_forged_fails_although_its_certificates_are_val
         }
         run_audit(&updates[..2], &format!("{command} --trust-closed-eras")).unwrap();
     }
+}
+
+/// Returns five checkpoints of one transfer each, and an era file in which the last closes era 0.
+fn build_closed_era(ledger: &TestLedger) -> (Vec<BuiltCheckpoint>, Vec<u8>) {
+    let payloads = (0..5).map(|nonce| pack_chunks(&[sign_transfer(ledger, nonce)])).collect();
+    let checkpoints = build_checkpoints(ledger, payloads);
+    let transition =
+        ledger.create_transition(ledger.describe_era(&[4], &[]), checkpoints[4].manifest.header);
+    (checkpoints, serde_json::to_vec(&[transition]).unwrap())
+}
+
+/// Builds one checkpoint of a transfer of `amount` for each of `cuts`.
+fn build_branch(
+    ledger: &TestLedger,
+    cuts: impl Iterator<Item = (Cut, u64)>,
+) -> Vec<BuiltCheckpoint> {
+    let mut builder =
+        CheckpointBuilder::from_genesis(&ledger.genesis, ledger.create_accounts()).unwrap();
+    let build_checkpoint = |((cut, amount), nonce)| {
+        let id = sign_transfer(ledger, nonce).id();
+        let chunks = pack_chunks(&[ledger.sign_update(id, create_transfer(1, amount), b"=1")]);
+        builder.build_from_chunks(cut, chunks.clone(), describe_chunks(&chunks))
+    };
+    cuts.zip(0..).map(build_checkpoint).collect()
+}
+
+fn create_cut(elapsed_ms: u64) -> Cut {
+    Cut { timestamp_ms: GENESIS_TIMESTAMP_MS + elapsed_ms, ..Cut::default() }
+}
+
+#[test]
+fn retired_keys_cannot_certify_a_snapshot_of_the_newest_era_as_the_parent_of_their_checkpoint() {
+    let ledger = TestLedger::new(1, 4, 2);
+    // Checkpoint 3 names era 1, and its certificate is invalid for the auditor. Its child's is valid.
+    let other_chain = ledger.with_own_table();
+    let epoch = other_chain.append_era(CheckpointNumber(2), &[4]).number().to_first_epoch();
+    let cuts = [0, 0, epoch, 0].into_iter().zip(1..);
+    let forged =
+        build_branch(&ledger, cuts.map(|(epoch, ms)| (Cut { epoch, ..create_cut(ms) }, 99)));
+    let certify = |(certifier, built): (&TestLedger, &BuiltCheckpoint)| {
+        certifier.certify_window(vec![built.manifest.clone()])
+    };
+    let certifiers = [&ledger, &ledger, &other_chain, &ledger];
+    let windows = Vec::from_iter(certifiers.into_iter().zip(&forged).map(certify));
+    let root = store_windows(&ledger, forged, &windows, |_| true);
+    open_writer(&ledger, &root, StoreOptions { run_byte_count: 1, ..StoreOptions::default() });
+    assert!(root.path().join("data/snapshots/000000000003.snapshot").exists());
+    fs::write(root.path().join("eras.json"), build_closed_era(&ledger).1).unwrap();
+    for command in ["export balances --as-of 3", "export accounts --as-of 3"] {
+        let error = run_audit(&root, command).unwrap_err();
+        assert!(error.contains("retired keys may have signed it"), "{error}");
+    }
+}
+
+#[test]
+fn retired_keys_cannot_select_the_checkpoint_of_a_time() {
+    let ledger = TestLedger::new(1, 4, 2);
+    // Only the time of the fifth checkpoint is false, so the fourth has the anchor of the closing header.
+    let forged =
+        build_branch(&ledger, [1, 2, 3, 4, 9_000].map(|ms| (create_cut(ms), 10)).into_iter());
+    let (checkpoints, era_file) = build_closed_era(&ledger);
+    assert_eq!(forged[..4], checkpoints[..4]);
+    let root = store_checkpoints(&ledger, forged);
+    fs::write(root.path().join("eras.json"), era_file).unwrap();
+    let error = run_audit(&root, "export balances --at 2026-01-01T00:00:05Z").unwrap_err();
+    assert!(error.contains("retired keys may have signed it"), "{error}");
+}
+
+#[test]
+fn export_prints_no_update_that_retired_keys_have_forged() {
+    let ledger = TestLedger::new(1, 4, 2);
+    let forged = build_branch(&ledger, (1..5).map(|elapsed_ms| (create_cut(elapsed_ms), 99)));
+    let root = store_checkpoints(&ledger, forged);
+    fs::write(root.path().join("eras.json"), build_closed_era(&ledger).1).unwrap();
+    let mut command = create_command("export updates data --genesis genesis.json --format jsonl");
+    let output = command.current_dir(&root).output().unwrap();
+    assert_eq!((output.status.code(), str::from_utf8(&output.stdout)), (Some(1), Ok("")));
 }
