@@ -5,7 +5,7 @@
 use std::{ops::RangeInclusive, time::Duration};
 
 use bytes::Bytes;
-use quorumsync_types::{CheckpointNumber, Manifest, ManifestWindow};
+use quorumsync_types::{CheckpointHeader, CheckpointNumber, Manifest, ManifestWindow};
 
 use crate::{
     ArchiveError, ArchiverOptions, Objects,
@@ -69,8 +69,12 @@ impl<S: HistorySource> Backfill<S> {
         let listing = objects.list_segments(get_group(first))?;
         let mut damaged = None;
         for &listed in listing.iter().filter(|listed| listed.name.contains(first)) {
-            match Segment::load(&objects, &eras, listed).and_then(|item| item.verify_payload()) {
-                Ok(()) => return Ok((listed.name, listed.byte_count)),
+            let verify_segment = |segment: Segment| segment.verify_payload().map(|()| segment);
+            match Segment::load(&objects, &eras, listed).and_then(verify_segment) {
+                Ok(segment) if self.is_forged(&segment.get_last_header()) => {
+                    damaged = Some(listed.name)
+                }
+                Ok(_) => return Ok((listed.name, listed.byte_count)),
                 Err(error) if error.is_data_loss() => damaged = Some(listed.name),
                 Err(error) => return Err(error),
             }
@@ -94,6 +98,13 @@ impl<S: HistorySource> Backfill<S> {
             None => objects.create_object(&name.format_path(), content)?,
         }
         Ok((name, byte_count))
+    }
+
+    /// Tells whether the certified `header` is of a closed era, and the source supplies another.
+    fn is_forged(&mut self, header: &CheckpointHeader) -> bool {
+        self.options.eras.verify_anchor(header).is_err()
+            && (self.source.fetch_window(header.number))
+                .is_some_and(|window| window.manifests[0].header != *header)
     }
 
     /// Returns the segment from `first` through `last` with its windows. With an `interval`, it ends

@@ -117,14 +117,15 @@ impl ArchiveReader {
     }
 
     /// Returns the intact snapshot that takes the least reading to reach `target`, if that is at most
-    /// `max_cost`, its own bytes included. Snapshots after `last` do not count.
+    /// `max_cost`, its own bytes included. Only snapshots through `last` that are acceptable count.
     pub fn read_nearest_snapshot(
         &self,
         target: &CheckpointHeader,
         last: CheckpointNumber,
         max_cost: u64,
+        is_acceptable: impl Fn(&CheckpointHeader) -> bool,
     ) -> Result<Option<Snapshot>> {
-        self.get_snapshots().read_nearest(target, last, max_cost)
+        self.get_snapshots().read_nearest(target, last, max_cost, is_acceptable)
     }
 
     fn get_snapshots(&self) -> Snapshots<'_> {

@@ -24,7 +24,8 @@ const NEIGHBOR_COUNT: usize = 2;
 
 /// Returns the chunk bytes through `header`, where each checkpoint counts as 32 KiB more.
 pub fn compute_replay_cost(header: &CheckpointHeader) -> u64 {
-    header.cumulative_byte_count + header.number.0 * CHECKPOINT_COST_BYTES
+    // The keys of a closed era can certify any byte count.
+    header.cumulative_byte_count.saturating_add(header.number.0 * CHECKPOINT_COST_BYTES)
 }
 
 /// Returns the least replay cost between the snapshot at `header` and the previous one.
@@ -60,9 +61,20 @@ impl Snapshots<'_> {
         self.objects.ensure_content(&path, &encoded_offer.into()).map(|()| true)
     }
 
-    /// Returns the header of the newest snapshot whose offer is intact.
+    /// Returns the header of the newest snapshot whose offer is intact. Retired keys could suspend all
+    /// later snapshots with a false byte count, so that of the era's closing header is a limit.
     pub fn find_newest_header(&self) -> Result<Option<CheckpointHeader>> {
-        self.find_newest(CheckpointNumber(u64::MAX), |assembler| Ok(*assembler.header()))
+        self.find_newest(CheckpointNumber(u64::MAX), |assembler| {
+            let header = *assembler.header();
+            let next_era = self.eras.get_era(header.era.next());
+            let closing = next_era.and_then(|era| era.parent_certificate.as_ref());
+            let max_byte_count = closing.map_or(u64::MAX, |it| it.header.cumulative_byte_count);
+            let is_in_era = header.cumulative_byte_count <= max_byte_count;
+            require_match(is_in_era, "the end of the era", header.number).map_err(|error| {
+                self.objects.describe_damage(&format_offer_path(header.number), error)
+            })?;
+            Ok(header)
+        })
     }
 
     /// Returns the newest intact snapshot at or before `last`.
@@ -76,17 +88,19 @@ impl Snapshots<'_> {
         target: &CheckpointHeader,
         last: CheckpointNumber,
         max_cost: u64,
+        is_acceptable: impl Fn(&CheckpointHeader) -> bool,
     ) -> Result<Option<Snapshot>> {
         let mut candidates = Vec::new();
         for number in self.list_neighbors(target.number)?.into_iter().filter(|&item| item <= last) {
             let Some(assembler) = skip_damage(self.read_offer(number))? else { continue };
             let cost = compute_replay_cost(assembler.header())
                 .abs_diff(compute_replay_cost(target))
-                + count_balance_bytes(assembler.header());
+                .saturating_add(count_balance_bytes(assembler.header()));
             candidates.extend((cost <= max_cost).then_some((cost, assembler)));
         }
         candidates.sort_by_key(|&(cost, _)| cost);
         (candidates.into_iter())
+            .filter(|(_, assembler)| is_acceptable(assembler.header()))
             .find_map(|(_, assembler)| skip_damage(self.read_parts(assembler)).transpose())
             .transpose()
     }

@@ -8,7 +8,7 @@ use quorumsync_types::{CheckpointNumber, Manifest, ManifestWindow, encode};
 
 use crate::{faulty_store::Fault, fixture::*};
 
-struct OtherArchive(ArchiveReader);
+pub struct OtherArchive(pub ArchiveReader);
 
 impl HistorySource for OtherArchive {
     fn fetch_window(&mut self, first: CheckpointNumber) -> Option<ManifestWindow> {

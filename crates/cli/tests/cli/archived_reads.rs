@@ -70,6 +70,23 @@ fn remove_segments(path: &Path) {
     }
 }
 
+/// Adds a snapshot to the archive at `path` that has a valid certificate, in which every balance is 0.
+fn forge_snapshot(ledger: &TestLedger, path: &Path, header: CheckpointHeader) {
+    let account_count = ledger.genesis.account_count;
+    let (balances, bytes) =
+        (vec![0; account_count as usize], vec![0u8; 8 * account_count as usize]);
+    let state_root =
+        compute_state_root(compute_balances_root(&balances), ledger.genesis.keys_digest);
+    let header = CheckpointHeader { account_count, state_root, ..header };
+    let mut digests = SnapshotDigests::new(&ledger.genesis);
+    digests.add_part(&header, SnapshotPart::Balances(0), &bytes);
+    let checkpoint = CheckpointProof { ancestors: Vec::new(), certificate: ledger.certify(header) };
+    let prefix = format!("{}/snapshots/00000000/{:012}", path.display(), header.number.0);
+    fs::create_dir_all(&prefix).unwrap();
+    fs::write(format!("{prefix}/000000.parts"), encode(&bytes)).unwrap();
+    fs::write(format!("{prefix}.offer"), encode(&SnapshotOffer { checkpoint, digests })).unwrap();
+}
+
 /// [`MIRROR`] prunes into the archive whose path is returned, and [`NEW_MIRROR`] keeps all history.
 async fn start_pruned_and_full_mirror() -> (TestLedger, NodeProcesses, PathBuf) {
     let parameters = Parameters { max_ttl_ms: MAX_TTL_MS, ..Parameters::default() };
@@ -114,6 +131,11 @@ async fn pruned_balances_and_account_histories_equal_those_of_a_mirror_with_all_
     for node in [MIRROR, NEW_MIRROR] {
         wait_for_status(&processes.urls[&node], |status| status.watermark > Some(last)).await;
     }
+
+    // The keys of a closed era can certify such a snapshot.
+    let manifest =
+        processes.connect_to(NEW_MIRROR).get_checkpoint(CheckpointNumber(numbers[3])).await;
+    forge_snapshot(&ledger, &path, manifest.unwrap().verify(eras).unwrap().header);
 
     // The state moves in both directions.
     let (accounts, mirror) =

@@ -25,6 +25,8 @@ pub(crate) enum HistoryError {
     ArchiveUnavailable(CheckpointNumber),
     #[error("this node's archive has no intact snapshot near checkpoint {0}")]
     NoSnapshot(CheckpointNumber),
+    #[error("checkpoint {0} in this node's archive does not follow from its parent")]
+    BrokenChain(CheckpointNumber),
 }
 
 pub(crate) type HistoryResult<T> = Result<T, HistoryError>;
@@ -128,8 +130,14 @@ impl History<'_> {
         let last = self.store.get_stored_through();
         let pruned = StorageError::Pruned { through: self.store.get_pruned_through() };
         self.complete_read(target.number.next(), Err(pruned), |archive| {
-            archive.read_nearest_snapshot(target, last, max_cost)
+            archive
+                .read_nearest_snapshot(target, last, max_cost, |header| !self.contradicts(header))
         })
+    }
+
+    /// Tells whether the history has another header of that number. Retired keys can certify either.
+    pub fn contradicts(&self, header: &CheckpointHeader) -> bool {
+        self.read_header(header.number).is_ok_and(|held| held != *header)
     }
 
     /// Runs `read` concurrently on the first of `numbers`, until their replay cost reaches `max_cost`.
@@ -145,8 +153,9 @@ impl History<'_> {
             if cost >= max_cost {
                 break;
             }
-            cost += compute_replay_cost(&self.read_header(number)?)
-                - compute_replay_cost(&self.read_header(number.previous())?);
+            let parent_cost = compute_replay_cost(&self.read_header(number.previous())?);
+            let own_cost = compute_replay_cost(&self.read_header(number)?).abs_diff(parent_cost);
+            cost = own_cost.saturating_add(cost);
             selected.push((number, None));
         }
         let unread = Mutex::new(selected.iter_mut());

@@ -1,6 +1,7 @@
 //! The state at a pruned checkpoint: a snapshot of the archive, moved there in either direction.
 //!
-//! The snapshot matches a certified root, and outcomes are certified, so nothing is executed.
+//! The snapshot matches a certified root, and outcomes are certified, so nothing is executed. The headers
+//! on the way must form one chain, since the keys of a closed era can certify another.
 
 use quorumsync_archive::{compute_replay_cost, compute_snapshot_interval};
 use quorumsync_storage::{Balances, PastState};
@@ -39,6 +40,7 @@ impl ArchivedState {
         target: CheckpointNumber,
     ) -> HistoryResult<()> {
         let header = history.read_header(target)?;
+        slot.take_if(|state| history.contradicts(&state.header));
         let max_cost = MAX_SNAPSHOT_INTERVAL_COUNT * compute_snapshot_interval(&header);
         let own_cost = (slot.as_ref())
             .map(|state| compute_replay_cost(&state.header).abs_diff(compute_replay_cost(&header)))
@@ -74,12 +76,9 @@ impl ArchivedState {
             true => history.scan_checkpoints(number + 1..=target.0, STEP_BYTES, read)?,
             false => history.scan_checkpoints((target.0 + 1..=number).rev(), STEP_BYTES, read)?,
         };
-        let count = steps.len() as u64;
-        self.header = history.read_header(CheckpointNumber(if is_forward {
-            number + count
-        } else {
-            number - count
-        }))?;
+        self.header = steps.iter().try_fold(self.header, |header, _| {
+            read_adjacent_header(history, &header, is_forward)
+        })?;
         for Changes { transfers, keys: KeyColumns { opened, rotations } } in steps {
             if is_forward {
                 self.balances.resize(self.balances.len() + opened.len(), 0);
@@ -116,6 +115,21 @@ impl ArchivedState {
         let (balances, keys) = (self.balances.clone(), self.keys.clone());
         Ok(PastState::from_columns(genesis, checkpoint, balances, keys)?)
     }
+}
+
+/// Returns the child of `header` if `is_forward`, and else its parent.
+fn read_adjacent_header(
+    history: &History,
+    header: &CheckpointHeader,
+    is_forward: bool,
+) -> HistoryResult<CheckpointHeader> {
+    let number = if is_forward { header.number.next() } else { header.number.previous() };
+    let adjacent = history.read_header(number)?;
+    let (parent, child) = if is_forward { (header, &adjacent) } else { (&adjacent, header) };
+    if child.parent_digest != parent.compute_digest() {
+        return Err(HistoryError::BrokenChain(child.number));
+    }
+    Ok(adjacent)
 }
 
 fn read_changes(history: &History, number: CheckpointNumber) -> HistoryResult<Changes> {

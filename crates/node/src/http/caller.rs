@@ -233,7 +233,7 @@ impl Caller {
         match error {
             HistoryError::Store(error) => self.convert_storage_error(error),
             HistoryError::ArchiveUnavailable(_) => HttpError::new(ErrorCode::Unavailable, error),
-            HistoryError::NoSnapshot(_) => HttpError(ApiError {
+            HistoryError::NoSnapshot(_) | HistoryError::BrokenChain(_) => HttpError(ApiError {
                 oldest_checkpoint: self.context.store.get_pruned_through().to_oldest_held(),
                 ..ApiError::new(ErrorCode::Pruned, error)
             }),
