@@ -16,8 +16,11 @@ use quorumsync_types::{
 const BASE_SUSPENSION: u64 = 128;
 /// Each further fault makes a suspension four times as long, up to about half an hour.
 const MAX_FAULT_COUNT: u8 = 4;
-/// A penalty is forgotten this many lengths of its suspension after its last fault.
-const PENALTY_LIFETIME_FACTOR: u64 = 8;
+/// A penalty is forgotten this many lengths of its suspension after its last fault. Until then
+/// its leader has no neighbor in the schedule that has failed too.
+const PENALTY_LIFETIME_FACTOR: u64 = 32;
+/// The cuts from the return of one leader to that of the next, for each member: two full schedules.
+const RETURN_SPACING_PER_MEMBER: u64 = 2;
 /// Twice the base timeout of a view. Failed views that took longer show an outage or an overload.
 const MAX_VIEW_MS: u64 = 2000;
 
@@ -102,18 +105,22 @@ pub(crate) fn compute_penalties(
         let schedule = compute_leader_schedule(committee, context.round.epoch, &parent.penalties);
         offenders.extend(failed_views.map(|view| get_leader(&schedule, view)));
     }
-    let has_expired = |penalty: &Penalty| penalty.is_suspended && compute_end(penalty, 1) <= number;
-    if offenders.is_empty() && !parent.penalties.iter().any(has_expired) {
+    let returning_leader = select_returning_leader(committee, &parent.penalties, number);
+    if offenders.is_empty() && returning_leader.is_none() {
         return parent.penalties.clone();
     }
 
     let mut penalties: BTreeMap<_, _> = (parent.penalties.iter())
-        .filter(|penalty| compute_end(penalty, PENALTY_LIFETIME_FACTOR) > number)
-        .map(|&penalty| {
-            let is_suspended = penalty.is_suspended && !has_expired(&penalty);
-            (penalty.leader, Penalty { is_suspended, ..penalty })
+        .filter(|penalty| {
+            penalty.is_suspended || compute_end(penalty, PENALTY_LIFETIME_FACTOR) > number
         })
+        .map(|&penalty| (penalty.leader, penalty))
         .collect();
+    if let Some(penalty) = returning_leader.and_then(|leader| penalties.get_mut(&leader)) {
+        // Its suspension so ends at this cut, however long it has waited for its turn.
+        penalty.penalized_at.0 += number.0 - compute_end(penalty, 1).0;
+        penalty.is_suspended = false;
+    }
     for leader in offenders {
         let previous_count = penalties.get(&leader).map_or(0, |penalty| penalty.fault_count);
         let fault_count = (previous_count + 1).min(MAX_FAULT_COUNT);
@@ -123,6 +130,24 @@ pub(crate) fn compute_penalties(
     let mut penalties = Vec::from_iter(penalties.into_values());
     limit_suspensions(committee, &mut penalties);
     penalties
+}
+
+/// Returns the leader whose suspension ends in the cut `number`. Leaders return one at a time, so
+/// that those which fail again cost single views, far apart.
+fn select_returning_leader(
+    committee: &Committee,
+    penalties: &[Penalty],
+    number: CheckpointNumber,
+) -> Option<AuthorityIndex> {
+    let spacing = RETURN_SPACING_PER_MEMBER * committee.size() as u64;
+    let is_recent = |other: CheckpointNumber| other <= number && number.0 < other.0 + spacing;
+    let has_recent_return = penalties.iter().any(|penalty| match penalty.is_suspended {
+        false => is_recent(compute_end(penalty, 1)),
+        true => penalty.fault_count > 1 && is_recent(penalty.penalized_at),
+    });
+    let suspended = penalties.iter().filter(|penalty| penalty.is_suspended);
+    let first = suspended.min_by_key(|penalty| compute_end(penalty, 1))?;
+    (!has_recent_return && compute_end(first, 1) <= number).then_some(first.leader)
 }
 
 /// Whether `offender` is a member that can still be excluded. At most f are, since more would show

@@ -61,6 +61,20 @@ fn failed_leader_is_suspended_for_longer_each_time_and_then_leads_again() {
 }
 
 #[test]
+fn leaders_that_were_suspended_together_return_two_schedules_apart() {
+    let mut peers = Peers::new(10);
+    let complaints = sign_complaints(&peers, 0..6, &[3, 4, 5]);
+    peers.finalize_cut(peers.create_cut(0, START_MS, complaints, Vec::new()));
+    let suspension_number = peers.head.number.0;
+    for (leader_count, expected_length) in [(8, 128), (9, 148), (10, 168)] {
+        while peers.compute_schedule().len() < leader_count {
+            peers.finalize_cut(create_empty_cut(&peers, 0));
+        }
+        assert_eq!(peers.head.number.0 - suspension_number, expected_length);
+    }
+}
+
+#[test]
 fn regular_sets_of_faulty_indexes_lead_at_most_two_views_in_a_row() {
     let schedule =
         compute_leader_schedule(Peers::new(40).ledger.eras.get_committee(), 0, &[]).repeat(2);
