@@ -50,4 +50,4 @@ pub use durable::{
 pub use intake::{SubmissionId, SubmissionResults};
 pub use leaders::compute_leader_schedule;
 pub use limits::{Limits, MAX_CUT_ENTRIES};
-pub use machine::{Authority, AuthorityConfig, INCLUSION_GRACE_PERIOD, OVERDUE_AGE};
+pub use machine::{Authority, AuthorityConfig, INCLUSION_GRACE_PERIOD, OMISSION_AGE, OVERDUE_AGE};

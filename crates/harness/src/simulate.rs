@@ -149,7 +149,12 @@ fn draw_behaviors(plan: &Plan, node: NodeId) -> Vec<BehaviorWindow> {
     let mut candidates = Behavior::VARIANTS.to_vec();
     // These need longer runs of victims or of faulty leaders than a committee of the usual size has.
     candidates.retain(|behavior| {
-        !matches!(behavior, Behavior::WithholdCommitments | Behavior::DelayNotarizations)
+        !matches!(
+            behavior,
+            Behavior::WithholdCommitments
+                | Behavior::DelayNotarizations
+                | Behavior::EvadeComplaints
+        )
     });
     // This one needs checkpoints of thousands of updates.
     candidates.retain(|&behavior| behavior != Behavior::JunkSketches);

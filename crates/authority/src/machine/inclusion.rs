@@ -13,8 +13,11 @@ use crate::{MAX_CUT_ENTRIES, overdue::OverdueReports, pull::MissingItem};
 /// An available commitment is reported after this time, which covers an honest leader's pacing
 /// and the agreement on its cut.
 pub const OVERDUE_AGE: Duration = Duration::from_millis(400);
-/// The time after a quorum of reports in which a leader can pull the commitment.
-pub const INCLUSION_GRACE_PERIOD: Duration = Duration::from_millis(400);
+/// One that a proposal omits is reported at this age, which covers the proposal's transit.
+pub const OMISSION_AGE: Duration = Duration::from_millis(30);
+/// The time after a quorum of reports in which a leader can pull the commitment, if need be
+/// from a second holder.
+pub const INCLUSION_GRACE_PERIOD: Duration = Duration::from_millis(300);
 
 pub(super) struct Inclusion {
     overdue: OverdueReports,
@@ -35,8 +38,28 @@ impl Inclusion {
         self.overdue.iter_confirmed().map(|entry| entry.digest).collect()
     }
 
-    /// Skips streams without allowance, whose backlog no leader can order.
     pub fn report_overdue_commitments(&mut self, context: &mut Context, replica: &Replica) {
+        self.report_commitments(context, replica, OVERDUE_AGE, &BTreeSet::new());
+    }
+
+    /// Reports what a valid proposal and its ancestors, which hold `proposed_digests`, have omitted.
+    pub fn report_omitted_commitments(
+        &mut self,
+        context: &mut Context,
+        replica: &Replica,
+        proposed_digests: &BTreeSet<CommitmentDigest>,
+    ) {
+        self.report_commitments(context, replica, OMISSION_AGE, proposed_digests);
+    }
+
+    /// Skips streams without allowance, whose backlog no leader can order.
+    fn report_commitments(
+        &mut self,
+        context: &mut Context,
+        replica: &Replica,
+        min_age: Duration,
+        proposed_digests: &BTreeSet<CommitmentDigest>,
+    ) {
         if replica.pacing.is_overloaded() || !context.is_voter() {
             return;
         }
@@ -48,7 +71,8 @@ impl Inclusion {
         let entries: Vec<_> = (context.committee.indexes())
             .filter(has_allowance)
             .flat_map(|owner| replica.pool.iter_unordered(owner))
-            .filter(|held| held.available_time.is_some_and(|time| time + OVERDUE_AGE <= now))
+            .filter(|held| held.available_time.is_some_and(|time| time + min_age <= now))
+            .filter(|held| !proposed_digests.contains(&held.entry.digest))
             .map(|held| held.entry)
             .filter(|&entry| self.overdue.add_report(now, context.index, entry))
             .take(MAX_CUT_ENTRIES)

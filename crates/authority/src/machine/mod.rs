@@ -37,7 +37,7 @@ use quorumsync_types::{
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
-pub use self::inclusion::{INCLUSION_GRACE_PERIOD, OVERDUE_AGE};
+pub use self::inclusion::{INCLUSION_GRACE_PERIOD, OMISSION_AGE, OVERDUE_AGE};
 use self::{
     accusations::Accusations,
     checkpoints::Checkpoints,

@@ -38,7 +38,7 @@ pub(super) struct Proposals {
 /// The other parts from which a proposal or a verdict follows.
 pub(super) struct ProposalSources<'a> {
     pub recovery: &'a Recovery,
-    pub inclusion: &'a Inclusion,
+    pub inclusion: &'a mut Inclusion,
     pub monitor: &'a mut LeaderMonitor,
     pub accusations: &'a Accusations,
     pub era_changes: &'a EraChanges,
@@ -337,6 +337,9 @@ fn validate_proposal(
         return Ok(Step::Reject(digest, error));
     }
     sources.monitor.check_censorship(context, replica, request.leader, &cut, &ancestors, open_time);
+    let mut proposed_digests = collect_commitments(&ancestors);
+    proposed_digests.extend(cut.entries.iter().map(|entry| entry.digest));
+    sources.inclusion.report_omitted_commitments(context, replica, &proposed_digests);
     record_valid_proposal(context, replica, sources, &cut);
     Ok(Step::Continue(Stage::Collecting(cut)))
 }

@@ -30,6 +30,19 @@ fn only_an_available_commitment_that_stays_unordered_is_reported_and_only_once()
 }
 
 #[test]
+fn available_commitment_is_reported_as_soon_as_a_proposal_omits_it() {
+    let mut node = Node::new();
+    let batches = [1, 2, 3].map(|owner| node.peers.create_commitment(owner, 1));
+    batches.iter().for_each(|batch| node.receive_commitment(batch));
+    (1..=2).for_each(|sender| node.receive_have(sender, &batches[..2]));
+    node.advance_ms(OMISSION_AGE.as_millis() as u64);
+    (1..=2).for_each(|sender| node.receive_have(sender, &batches[2..]));
+    node.request_verdict(&node.create_cut(&batches[..1]));
+    let reported = collect_sent!(node, AuthorityMessage::Overdue(entries) => entries.clone());
+    assert_eq!(reported.concat(), [batches[1].commitment.to_cut_entry()]);
+}
+
+#[test]
 fn omission_is_refused_after_a_quorum_of_reports_and_the_grace_period_but_not_in_a_stall() {
     for (senders, wait_ms, is_included, expected) in [
         (&[1, 2, 3][..], GRACE_PERIOD_MS + 1, false, false),

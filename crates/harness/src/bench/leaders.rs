@@ -94,8 +94,10 @@ fn print_latencies(Latencies { saved, visible, current, .. }: &Latencies, end_s:
     let attack_periods = (ATTACK_START_S..end_s).step_by(PERIOD_S as usize).map(|from_s| {
         (format!("attack from {} s", from_s - ATTACK_START_S), from_s..end_s.min(from_s + PERIOD_S))
     });
-    for (name, period) in
-        once(("before".into(), WARM_UP_S..ATTACK_START_S - 1)).chain(attack_periods)
+    let whole_attack = ("whole attack".into(), ATTACK_START_S..end_s);
+    for (name, period) in once(("before".into(), WARM_UP_S..ATTACK_START_S - 1))
+        .chain(attack_periods)
+        .chain([whole_attack])
     {
         let [saved, visible, current] = [saved, visible, current].map(|samples| {
             let latencies_ms = (samples.iter())

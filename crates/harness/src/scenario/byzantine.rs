@@ -48,6 +48,8 @@ pub enum Behavior {
     DelayProposals,
     /// As leader, orders each commitment only just before voters require it.
     CensorUpdates,
+    /// As leader, delays its proposal and omits a minority of the streams, as far as that causes no penalty.
+    EvadeComplaints,
     /// As leader proposes valid cuts without updates, and accuses the honest leaders.
     EmptyProposals,
     /// Sends bursts of commitments to all but the next honest leaders, whose cuts then omit them.

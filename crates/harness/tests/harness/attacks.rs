@@ -160,6 +160,7 @@ define_attack_tests! {
     delay_and_censor_all = &[DelayProposals, EmptyProposals],
     withhold_commitments = &[WithholdCommitments],
     delay_notarizations = &[DelayNotarizations],
+    evade_complaints = &[EvadeComplaints],
 }
 
 // Not part of `combined`: they stay within the protocol, and a banned node is not served.

@@ -37,8 +37,12 @@ pub(super) fn create_attacks(window: &BehaviorWindow) -> Vec<Box<dyn Attack>> {
         Behavior::Silent => vec![Box::new(delays::Silence)],
         Behavior::Drip => create_server(Box::<delays::Drip>::default()),
         Behavior::SwallowUpdates => vec![Box::new(clients::FalseAcceptance)],
-        Behavior::DelayProposals => vec![Box::<leadership::DelayedProposals>::default()],
+        Behavior::DelayProposals => vec![Box::new(leadership::DelayedProposals::until_deadline())],
         Behavior::CensorUpdates => vec![Box::new(leadership::Censorship::UntilOverdue)],
+        Behavior::EvadeComplaints => vec![
+            Box::new(leadership::DelayedProposals::without_complaints()),
+            Box::new(leadership::Censorship::Minority),
+        ],
         Behavior::EmptyProposals => vec![Box::new(leadership::Censorship::Permanent)],
         Behavior::WithholdProposals => vec![Box::<withholding::WithheldProposals>::default()],
         Behavior::DelayNotarizations => vec![Box::<withholding::DelayedNotarizations>::default()],
