@@ -426,6 +426,13 @@ fn ledger_resumes_from_stores_alone() {
     LOSS_OF_ALL_BUT_STORES.assert_no_loss_outside_signature_window(1);
 }
 
+/// An expected failure: see journal/bug-unfence-replaces-receipt.md.
+#[test]
+#[should_panic(expected = "a destroyed checkpoint was replaced")]
+fn checkpoint_that_no_store_holds_survives_the_loss_of_all_but_the_stores() {
+    LOSS_OF_ALL_BUT_STORES.assert_destroyed_checkpoints_are_kept();
+}
+
 /// Wipes all authorities but the first, which lags. Nothing is stored in the last 2 s before
 /// that, so the mirror has caught up. Returns the time of the loss.
 fn add_loss_of_quorum(plan: &mut Plan, time_ms: u64) -> u64 {
