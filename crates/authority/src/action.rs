@@ -18,6 +18,7 @@ use crate::{
 #[derive(Debug)]
 pub enum Action {
     Send(NodeId, Message),
+    Multicast(Vec<NodeId>, Message),
     /// Sends to [`crate::Authority::get_peers`].
     Broadcast(Message),
     Consensus(ConsensusCommand),

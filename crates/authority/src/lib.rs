@@ -22,6 +22,7 @@ mod closing_rules;
 mod continuity;
 mod cut_rules;
 mod durable;
+mod fan_out;
 mod ingress;
 mod intake;
 mod leaders;

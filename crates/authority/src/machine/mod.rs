@@ -215,6 +215,7 @@ impl Authority {
             self.ingress.get_deadline(),
             self.submissions.get_deadline(),
             self.sender.get_deadline(self.submissions.is_check_running()),
+            self.sender.get_copy_deadline(),
             self.reception.get_deadline(),
             Some(self.availability.get_deadline(&self.replica)),
             self.proposals.get_deadline(),
@@ -232,6 +233,7 @@ impl Authority {
             self.dispatch_message(envelope);
         }
         let Self { context, replica, availability, .. } = self;
+        self.sender.send_due_copies(context);
         let publish_time = self.sender.get_deadline(self.submissions.is_check_running());
         if publish_time.is_some_and(|time| time <= now.monotonic) {
             self.sender.publish_commitment(context, replica, availability);

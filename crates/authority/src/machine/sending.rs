@@ -3,15 +3,16 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use quorumsync_types::{
-    AuthorityIndex, AuthorityMessage, CommitmentBatch, CommitmentDigest, UpdateDigest,
+    AuthorityIndex, AuthorityMessage, CommitmentBatch, CommitmentDigest, Message, UpdateDigest,
 };
 use rand::RngExt;
 
 use super::{context::Context, haves::Availability, replica::Replica};
 use crate::{
-    Limits,
+    Action, Limits,
     budget::{Budget, Cost},
     check::CheckedUpdate,
+    fan_out::{CopyGroup, FanOut},
     limits::OWNER_BACKLOG_SECONDS,
     pool::{HeldCommitment, Retention},
     stream::OwnStream,
@@ -27,6 +28,8 @@ const SEND_RATE_PERCENT: u64 = 115;
 const CHECK_TIMEOUT: Duration = Duration::from_millis(10);
 /// The time for a commitment to reach a quorum, apart from the peers' pacing, that stops intake.
 const MAX_REPLICATION_DELAY: Duration = Duration::from_millis(500);
+/// Beyond this wait for the uplink, an update is saved sooner through another authority.
+const MAX_FAN_OUT_BACKLOG: Duration = Duration::from_millis(50);
 /// With more finalized cuts than this between consensus and the store, intake stops.
 const MAX_UNSETTLED_CUTS: u64 = 2;
 /// A peer that has not acknowledged a commitment for this long gets it again.
@@ -41,6 +44,7 @@ const MAX_STREAM_DELAY: Duration = Duration::from_secs(4);
 pub(super) struct StreamSender {
     stream: OwnStream,
     window: CongestionWindow,
+    fan_out: FanOut,
     deliveries: BTreeMap<AuthorityIndex, Delivery>,
 }
 
@@ -111,6 +115,7 @@ impl StreamSender {
         Self {
             stream: OwnStream::new(context.limits, context.rng.random()),
             window: CongestionWindow::default(),
+            fan_out: FanOut::default(),
             deliveries: context.create_peer_map(|| Delivery::new(&context.limits)),
         }
     }
@@ -136,7 +141,9 @@ impl StreamSender {
 
     /// Returns how many more updates the committee can take from this stream now, whatever its rate.
     pub fn compute_free_count(&self, context: &Context, replica: &Replica) -> u64 {
-        if !has_backlog_capacity(context, replica) {
+        if !has_backlog_capacity(context, replica)
+            || self.fan_out.get_backlog(context.now.monotonic) > MAX_FAN_OUT_BACKLOG
+        {
             return 0;
         }
         self.window.compute_free_count(self.count_updates_in_flight(context, replica))
@@ -163,7 +170,7 @@ impl StreamSender {
         context.counters.updates_committed += 1;
     }
 
-    /// Signs and broadcasts the open commitment. No fsync precedes this, because a restart begins a
+    /// Signs and sends the open commitment. No fsync precedes this, because a restart begins a
     /// new incarnation and so cannot sign at the same position again.
     pub fn publish_commitment(
         &mut self,
@@ -182,16 +189,33 @@ impl StreamSender {
         for delivery in self.deliveries.values_mut() {
             delivery.budget.charge(now, Cost::from_entry(&entry));
         }
-        let message = AuthorityMessage::Commitment(batch.clone());
         let recipients = self.deliveries.iter().filter(|(index, delivery)| {
             !delivery.is_late(now) && !is_syncing(now, replica, **index)
         });
-        if recipients.clone().count() == self.deliveries.len() {
-            context.broadcast_message(message);
-        } else {
-            recipients.for_each(|(&index, _)| context.send_message(index, message.clone()));
-        }
+        let recipients = recipients.map(|(&index, _)| index.into()).collect();
+        self.fan_out.add_commitment(
+            now,
+            &context.limits,
+            (&batch, &entry),
+            recipients,
+            &mut context.rng,
+        );
+        self.send_due_copies(context);
         availability.hold_commitment(context, replica, batch, Retention::Unordered, updates);
+    }
+
+    /// The time at which [`Self::send_due_copies`] is due.
+    pub fn get_copy_deadline(&self) -> Option<Duration> {
+        self.fan_out.get_deadline()
+    }
+
+    pub fn send_due_copies(&mut self, context: &mut Context) {
+        while let Some(CopyGroup { recipients, batch, .. }) =
+            self.fan_out.pop_due_group(context.now.monotonic)
+        {
+            let message = Message::Authority(AuthorityMessage::Commitment(batch));
+            context.push_action(Action::Multicast(recipients, message));
+        }
     }
 
     /// Adjusts the window if the commitment `digest`, which has just become available, is this stream's.

@@ -301,6 +301,7 @@ impl Node {
     pub fn iter_sent(&self) -> impl Iterator<Item = &AuthorityMessage> {
         self.actions.iter().filter_map(|action| match action {
             Action::Send(_, Message::Authority(message))
+            | Action::Multicast(_, Message::Authority(message))
             | Action::Broadcast(Message::Authority(message)) => Some(message),
             _ => None,
         })

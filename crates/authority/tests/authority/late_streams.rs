@@ -30,7 +30,9 @@ fn answer_markers(node: &mut Node) {
 
 fn list_commitment_recipients(node: &Node) -> Vec<u16> {
     let recipients = node.actions.iter().flat_map(|action| match action {
-        Action::Broadcast(Message::Authority(AuthorityMessage::Commitment(_))) => vec![1, 2, 3],
+        Action::Multicast(peers, Message::Authority(AuthorityMessage::Commitment(_))) => {
+            peers.iter().flat_map(|peer| Some(peer.as_authority()?.0)).collect()
+        }
         Action::Send(
             NodeId::Authority(index),
             Message::Authority(AuthorityMessage::Commitment(_)),

@@ -7,6 +7,7 @@ mod cut_rules;
 mod eras;
 mod evidence;
 mod exclusions;
+mod fan_out;
 mod fixture;
 mod fork;
 mod freshness;

@@ -270,6 +270,7 @@ impl Driver {
     fn perform_action(&mut self, action: Action) {
         match action {
             Action::Send(peer, message) => self.outbound.send(peer, message, Lease::default()),
+            Action::Multicast(peers, message) => self.outbound.multicast(&peers, message),
             Action::Broadcast(message) => {
                 self.outbound.multicast(self.machine.get_peers(), message)
             }

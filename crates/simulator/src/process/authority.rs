@@ -178,6 +178,7 @@ impl AuthorityTask {
         let mut command_sync = |command| sync.queue_command(command);
         match action {
             Action::Send(peer, message) => environment.send_message(vec![peer], message),
+            Action::Multicast(peers, message) => environment.send_message(peers, message),
             Action::Broadcast(message) => {
                 environment.send_message(self.machine.get_peers().to_vec(), message)
             }
