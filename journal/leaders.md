@@ -199,6 +199,36 @@ need. From the second failure, the median time to finalization now caps the voti
 virtual time without the cap and 3.0 s with it. The harness has no such attack. Its first two failed views would still
 take 1 s each.
 
+## Fifteen minutes of attack
+
+The aim is a visibility p99 of 1.2 s over 15 minutes. We expected the returns of suspended attackers to be the problem. The worst attack is one that draws no penalty at all.
+`evade_complaints` omits 20 of the 40 streams, one fewer than a majority, until voters would require them, in 13 consecutive views of every schedule.
+
+`bench leaders --zones 3 --mirrors 3 --consecutive --behavior evade_complaints`; simulated, one seed, 25 to 30 s each. The attack adapts to each grace period, and also delays its proposals.
+
+| commitments are reported | grace period, ms | the attackers' delay, ms | visible p99, ms |
+|---|---|---|---|
+| after 400 ms | 400 | 0; 110 | 1,462; 1,479 |
+| also when a proposal omits them | 400 | 110 | 1,282 |
+| the same, **chosen** | 300 | 40; 70; 110 | 1,094; 936; 1,190 |
+| the same | 150 | 50; 110 | 885; 1,001 |
+
+Attackers were suspended in the runs with a delay of 110 ms, in the last row and in the first, so they cannot sustain those figures. 300 ms is about what an honest leader needs if the first holder that it asks is faulty:
+25 for the reports, 40 before its pull, 150 until the second, 65 for that, and 30 for its proposal. `withhold_commitments` suspended no more honest leaders than with 400 ms.
+An attacker that timed each proposal to the millisecond could hold a commitment for about 720 ms instead of the 580 that ours does, which we estimate at a p99 of 1.25 s.
+
+Counting complaints cannot stop this attack, since 13 honest owners that accuse 13 leaders look the same as the reverse. A stride that changes with each schedule would shorten most runs, and would give a failed zone long ones.
+
+| the final rules | simulated for | visible p99 / maximum, ms |
+|---|---|---|
+| `evade_complaints` | 120 s; each 30 s within 1,086 to 1,103 | 1,094 / 1,475 |
+| censor, delay, then `delay_notarizations`, as below | 330 s: 2,252 in the first 30, and 636 to 866 in each later 30 | 1,008 / 2,617 |
+
+A simulated second costs two of CPU, so neither ran for 15 minutes. Simulated clients do not batch, which takes the harness's up to 100 ms. The second attack's stagger was tuned to the longer grace period.
+
+**Returns.** Suspended leaders now return one at a time, two schedules apart, and a repeated offence restarts that wait. Penalties are remembered for 32 lengths of their suspension instead of 8. With 8, attackers could wait four
+minutes and be neighbors again. Neither change was measured by itself.
+
 ## Unsolved
 
 The schedule is public, so 13 attackers in consecutive positions can still fail their views. The attack

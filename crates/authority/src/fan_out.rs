@@ -1,7 +1,7 @@
 //! Spreads the copies of this authority's commitments over time.
 //!
 //! All copies of a large commitment at once would fill the uplink's queue for a tenth of a second,
-//! ahead of every vote. See journal/peak-on-separate-machines.md.
+//! ahead of every vote. See journal/committee-at-the-peak.md.
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
