@@ -23,7 +23,7 @@ The runs with 2,000 mirrors are of 562d5078. They got a fifth of a core, and wer
 | term | evidence |
 |---|---|
 | **The authorities' egress at a start grows fastest.** A new process knows only authorities, so each mirror takes its first manifests from them. | When 1,000 returned at a twentieth, the authorities sent 1,135 and 798 Mbit/s in the first two seconds, against 277 and 95 for 125. The median mirror had no update by then, against 25 Mbit/s. Manifests as the cause are inferred from the bytes: about 86 kB for each mirror in a second in which hardly any update arrived. |
-| The same, when all return with 10 s missing | 234 of 250 were current after 3 s, and 1,750 of 2,000 after 6 s. The authorities' uplinks were 65 to 80% busy for the first 3 s. |
+| The same, when all return with 10 s missing | 234 of 250 were current after 3 s, and all after 6. Of 2,000, 1,750 were after 6 s, and all after 9. The simulator encrypts nothing. The authorities' uplinks were 65 to 80% busy for the first 3 s. |
 | Bytes between zones grow with the herd, and a zone's link does not. | At a twentieth, with ten node links between zones, the median of 1,000 received 20 to 27 of 50 Mbit/s from 4 to 8 s, and that of 125 about 39. At a tenth and without that cap, it received 79 to 86 of 100, with 4 to 6% from other zones. |
 | The first gap of the slowest | At a tenth, the slowest of 1,000 had gained 8 checkpoints on the ledger after 10 s, and the median 154. That was not traced. |
 
