@@ -12,13 +12,13 @@ use crate::Settings;
 /// Allows for a connection attempt and a handshake with a peer that is far away.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Adds the eras of the data directory at `path`, without a lock or a write. Whoever opens the
-/// directory later reports why it is unusable.
-pub fn load_stored_eras(path: &Path, eras: &Arc<EraTable>) -> Result<(), StorageError> {
+/// Adds the eras of the data directory at `path`, without a lock or a write, and without trusting
+/// it. Whoever opens the directory later reports why it is unusable.
+pub fn load_stored_eras(path: &Path, eras: &EraTable) -> Result<(), StorageError> {
     let file_system = ReadOnlyFileSystem::open(path).ok();
     let open_directory = |it| DataDirectory::open(Arc::new(it), eras.ledger_id()).ok();
     let directory = file_system.and_then(open_directory);
-    directory.map_or(Ok(()), |directory| EraStore::load(&directory, eras.clone()).map(drop))
+    directory.map_or(Ok(()), |directory| EraStore::read_eras(&directory, eras))
 }
 
 /// Asks every known address for later eras, until `is_sufficient` holds or none is left.

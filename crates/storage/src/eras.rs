@@ -29,9 +29,20 @@ pub struct EraStore {
 }
 
 impl EraStore {
-    /// Adds the stored eras to `eras`. It writes nothing, and ignores a damaged file, since the
-    /// store or any peer has its content.
+    /// Like [`Self::read_eras`], for the node that owns `directory`, which also trusts its anchors.
     pub fn load(directory: &DataDirectory, eras: Arc<EraTable>) -> Result<Self> {
+        let saved = Self::read_record(directory, &eras)?;
+        eras.restore_anchors(saved.anchors.iter().copied());
+        Ok(Self { directory: directory.clone(), eras, saved: Arc::new(saved.into()) })
+    }
+
+    /// Verifies the stored eras, and adds them to `eras`. It writes nothing, and ignores a damaged file,
+    /// since the store or any peer has its content.
+    pub fn read_eras(directory: &DataDirectory, eras: &EraTable) -> Result<()> {
+        Self::read_record(directory, eras).map(drop)
+    }
+
+    fn read_record(directory: &DataDirectory, eras: &EraTable) -> Result<EraRecord> {
         let path = directory.describe_path(PATH);
         let saved = match StateFile::<EraRecord>::new(directory, PATH).load()? {
             Stored::Present(record) => record,
@@ -43,8 +54,7 @@ impl EraStore {
         };
         eras.add_transitions(saved.transitions.iter().cloned())
             .map_err(|error| StorageError::ConflictingEras { path, error })?;
-        eras.restore_anchors(saved.anchors.iter().copied());
-        Ok(Self { directory: directory.clone(), eras, saved: Arc::new(saved.into()) })
+        Ok(saved)
     }
 
     /// Adds the eras whose closing checkpoints `store` holds. A crash can leave them out of the file.

@@ -2,7 +2,9 @@ use std::{fs, os::unix::fs::FileExt, sync::Arc};
 
 use quorumsync::testnet::Layout;
 use quorumsync_ledger::{BuiltCheckpoint, CheckpointBuilder};
-use quorumsync_storage::{DataDirectory, DiskFileSystem, StoreOptions, StoreWriter, open_store};
+use quorumsync_storage::{
+    DataDirectory, DiskFileSystem, EraStore, StateFile, StoreOptions, StoreWriter, open_store,
+};
 use quorumsync_types::{
     testing::{GENESIS_TIMESTAMP_MS, TestLedger},
     *,
@@ -365,4 +367,27 @@ fn export_prints_no_update_that_retired_keys_have_forged() {
     let mut command = create_command("export updates data --genesis genesis.json --format jsonl");
     let output = command.current_dir(&root).output().unwrap();
     assert_eq!((output.status.code(), str::from_utf8(&output.stdout)), (Some(1), Ok("")));
+}
+
+#[test]
+fn audit_ignores_the_anchors_that_its_data_directory_has_saved() {
+    let ledger = TestLedger::new(1, 4, 2);
+    let forged = build_branch(&ledger, (1..5).map(|elapsed_ms| (create_cut(elapsed_ms), 99)));
+    let anchors = Vec::from_iter(forged.iter().map(|built| built.manifest.header.to_vote()));
+    let (root, era_file) = (store_checkpoints(&ledger, forged), build_closed_era(&ledger).1);
+    let transitions: Vec<EraTransition> = serde_json::from_slice(&era_file).unwrap();
+    fs::write(root.path().join("eras.json"), era_file).unwrap();
+    let file_system = Arc::new(DiskFileSystem::new(root.path().join("data")).unwrap());
+    let directory = DataDirectory::open(file_system, ledger.eras.ledger_id()).unwrap();
+    let record = (transitions, None::<EraTransition>, anchors);
+    StateFile::new(&directory, "eras").store(&record).unwrap();
+    // The node itself trusts its file.
+    let own_eras = ledger.with_own_table().eras;
+    EraStore::load(&directory, own_eras.clone()).unwrap();
+    assert_eq!(own_eras.list_missing_headers(CheckpointNumber(1)..=CheckpointNumber(4), 1), []);
+
+    for command in ["verify --through 3", "export balances --as-of 3"] {
+        let error = run_audit(&root, command).unwrap_err();
+        assert!(error.contains("retired keys may have signed it"), "{error}");
+    }
 }
