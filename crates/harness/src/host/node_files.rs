@@ -152,7 +152,8 @@ impl NodeFiles {
         let mut command = create_child_command("taskset".as_ref());
         command.args(["--cpu-list", &cores.join(",")]);
         if self.has_cpu_contention {
-            command.args(["chrt", "--idle", "0"]);
+            // The I/O class would otherwise follow the CPU policy, and starve behind other nodes' writes.
+            command.args(["ionice", "--class", "best-effort", "chrt", "--idle", "0"]);
         }
         command.arg(program);
         command
