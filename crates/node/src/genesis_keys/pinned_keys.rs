@@ -52,6 +52,7 @@ pub(super) fn map_keys(path: &Path, genesis: &Genesis) -> io::Result<GenesisKeys
     let mut options = MmapOptions::new();
     options.offset(start - keys_offset as u64).len((end - start) as usize + keys_offset);
     // SAFETY: the lease keeps the file unchanged until `replace_pages` has detached the mapping from it.
+    // docs/wire-encoding.md names the two cases in which the operator has to ensure that instead.
     let mapping = unsafe { options.map(&file) }?;
     // A kernel without huge pages refuses the advice, which only makes lookups faster.
     let _ = mapping.advise(Advice::HugePage);
@@ -89,7 +90,7 @@ fn watch_lease(file: &File, mapping: &Weak<Mmap>, keys_offset: usize, genesis: &
         GenesisAccounts::check_keys(genesis, bytemuck::cast_slice(&mapping[keys_offset..]))
     });
     if let Err(error) = result {
-        tracing::error!(%error, "stopping, since the accounts file changed before its keys were copied");
+        tracing::error!(%error, "stopping, since the keys were not copied before a write to the accounts file");
         crate::log_queue::flush_lines();
         std::process::exit(1);
     }
