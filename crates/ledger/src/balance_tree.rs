@@ -7,6 +7,7 @@ use blake3::{
     hazmat::{ChainingValue, Mode, merge_subtrees_non_root, merge_subtrees_root},
 };
 use fixedbitset::FixedBitSet;
+use prefetch_index::prefetch_index;
 use quorumsync_batch_hash::{hash_chunks, hash_parents};
 use quorumsync_types::{Digest, Domain, compute_balances_root};
 use rayon::prelude::*;
@@ -73,6 +74,7 @@ impl BalanceTree {
                 None => hash_leaves(balances, indexes),
                 Some(children) => hash_children(children, indexes),
             };
+            prefetch_nodes(nodes, indexes);
             indexes.iter().zip(hashes).for_each(|(&index, hash)| nodes[index] = hash);
         });
         self.root = match self.levels.last() {
@@ -85,6 +87,7 @@ impl BalanceTree {
     pub(crate) fn copy_changes(&mut self, newer: &Self) {
         self.rewrite_dirty_nodes(|lower_levels, nodes, indexes| {
             let newer_nodes = &newer.levels[lower_levels.len()];
+            prefetch_nodes(nodes, indexes);
             indexes.iter().for_each(|&index| nodes[index] = newer_nodes[index]);
         });
         self.dirty_leaves.clone_from(&newer.dirty_leaves);
@@ -134,6 +137,11 @@ impl BalanceTree {
             indexes.dedup();
         }
     }
+}
+
+/// Stores miss the cache one after another, whereas prefetches overlap.
+fn prefetch_nodes(nodes: &[ChainingValue], indexes: &[usize]) {
+    indexes.iter().for_each(|&index| prefetch_index(nodes, index));
 }
 
 fn hash_leaves(balances: &[u64], indexes: &[usize]) -> Vec<ChainingValue> {

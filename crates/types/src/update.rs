@@ -233,6 +233,28 @@ impl Update {
     pub fn compute_digest(&self) -> UpdateDigest {
         UpdateDigest::compute(&self.0)
     }
+
+    /// Reads a `Vec<Self>` into one allocation, which lives as long as any of its updates.
+    pub(crate) fn deserialize_list(reader: &mut impl std::io::Read) -> std::io::Result<Vec<Self>> {
+        const MAX_RESERVED_COUNT: usize = 256;
+        let count = u32::deserialize_reader(reader)? as usize;
+        let (mut buffer, mut lengths) = (Vec::new(), Vec::new());
+        for index in 0..count {
+            let (start, length) = (buffer.len(), u32::deserialize_reader(reader)? as usize);
+            if !(MIN_UPDATE_BYTES..=MAX_UPDATE_BYTES).contains(&length) {
+                return Err(std::io::Error::other(describe_malformed_update(length)));
+            }
+            if buffer.capacity() - start < length {
+                buffer.reserve(length * (count - index).min(MAX_RESERVED_COUNT));
+            }
+            buffer.resize(start + length, 0);
+            reader.read_exact(&mut buffer[start..])?;
+            lengths.push(length);
+        }
+        let mut bytes = Bytes::from(buffer.into_boxed_slice());
+        let updates = lengths.into_iter().map(|length| Self::parse(bytes.split_to(length)));
+        updates.collect::<Result<_, _>>().map_err(std::io::Error::other)
+    }
 }
 
 impl AsRef<[u8]> for Update {

@@ -74,7 +74,8 @@ impl FeedFrame {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct FeedBatch {
     pub commitment: CommitmentDigest,
-    /// In the order of the commitment.
+    /// In the order of the commitment. Received ones share their memory.
+    #[borsh(deserialize_with = "Update::deserialize_list")]
     pub updates: Vec<Update>,
     pub remainder: CommitmentRemainder,
 }
