@@ -15,6 +15,11 @@ pub(crate) fn is_recent(number: CheckpointNumber, latest: CheckpointNumber) -> b
     latest.0.saturating_sub(number.0) <= RECENT_CHECKPOINT_COUNT
 }
 
+/// Returns the lag at which a catch-up subscribes. The stripes need over a second to find their parents.
+fn compute_subscription_lag() -> u64 {
+    TUNING.feed_horizon * 3 / 4
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Mode {
     /// Near the head: reads wait for each checkpoint, so latency matters.
@@ -110,15 +115,10 @@ impl Progress {
     pub fn raise_target(&mut self, number: CheckpointNumber) {
         self.target = self.target.max(number);
         let lag = self.target.0 - self.get_base().number.0;
-        // The stripes need over a second to find their parents.
-        let max_lag = TUNING.feed_horizon * 3 / 4;
         self.mode = match self.mode {
             _ if lag <= RECENT_CHECKPOINT_COUNT && self.snapshot.is_none() => Mode::Live,
-            Mode::CatchingUp if self.needs_feed_to_gain(lag) => {
-                self.horizon = TUNING.feed_horizon.max(lag + TUNING.feed_horizon / 4);
-                Mode::Recovering
-            }
-            Mode::CatchingUp if lag > max_lag => Mode::CatchingUp,
+            Mode::CatchingUp if self.needs_feed_to_gain(lag) => return self.start_feed_at(lag),
+            Mode::CatchingUp if lag > compute_subscription_lag() => Mode::CatchingUp,
             _ if lag <= self.horizon + self.prefetched.len() as u64 => Mode::Recovering,
             _ => Mode::CatchingUp,
         };
@@ -130,6 +130,28 @@ impl Progress {
             Some((least, since)) if least <= lag => Some((least, since)),
             _ => Some((lag, self.target)),
         };
+    }
+
+    /// Starts the feed of a herd's member once it lacks few chunks, if the reorder window has room for it.
+    /// A herd fetches in random order, so its lag falls only at the very end.
+    pub fn record_missing_chunks(&mut self, missing_count: u64) {
+        let lag = self.target.0 - self.get_base().number.0;
+        if self.mode == Mode::CatchingUp
+            && self.snapshot.is_none()
+            && is_recent(self.verified.number, self.target)
+            && missing_count * self.compute_mean_chunk_bytes()
+                <= self.estimate_bytes(compute_subscription_lag())
+            && self.estimate_bytes(lag) <= TUNING.reorder_window_bytes * 3 / 4
+            && lag <= TUNING.derive_reorder_window_length() as u64 / 8
+        {
+            self.start_feed_at(lag);
+        }
+    }
+
+    /// Enters [`Mode::Recovering`] although `lag` may exceed the usual horizon.
+    fn start_feed_at(&mut self, lag: u64) {
+        self.horizon = TUNING.feed_horizon.max(lag + TUNING.feed_horizon / 4);
+        (self.mode, self.least_lag) = (Mode::Recovering, None);
     }
 
     /// Tells whether the peers have kept `lag` from falling for a whole horizon, while the checkpoints of

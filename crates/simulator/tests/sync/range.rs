@@ -393,7 +393,6 @@ fn measure_download(seed: u64, fault: Option<Fault>) -> Duration {
 }
 
 #[test]
-#[should_panic(expected = "missed target")]
 fn thirteen_faulty_sources_of_forty_cost_less_than_a_tenth() {
     let faults = [
         Fault::Silent,

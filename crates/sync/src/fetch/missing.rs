@@ -40,7 +40,7 @@ impl MissingChunks {
         self.chunks.is_empty()
     }
 
-    pub(super) fn count_chunks(&self) -> usize {
+    pub fn count_chunks(&self) -> usize {
         self.chunks.len()
     }
 

@@ -212,6 +212,10 @@ impl Fetcher {
         self.requests.is_bulk_download(state)
     }
 
+    pub fn is_bulk_herd_member(&self, state: &State) -> bool {
+        self.is_bulk_download(state) && self.picker.is_in_herd(state)
+    }
+
     pub fn is_pipeline_deep(&self) -> bool {
         self.requests.is_pipeline_deep()
     }

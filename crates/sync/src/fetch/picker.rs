@@ -250,7 +250,7 @@ impl Picker {
         }));
         while let Some(Reverse((_, tiebreaker, index))) = queue.pop() {
             let (peer, class) = round.sources[index];
-            if self.has_budget(round, class)
+            if self.has_budget(round, peer, class)
                 && let Some(position) = choose_chunk(self, round, peer, class)
                 && round.request_run(peer, position)
             {
@@ -270,7 +270,7 @@ impl Picker {
     /// Ranks one more request to source `index`, or returns `None` if it is not to be asked.
     fn compute_cost(&self, round: &Round, index: usize) -> Option<Duration> {
         let (peer, class) = round.sources[index];
-        (self.has_budget(round, class)
+        (self.has_budget(round, peer, class)
             && round.requests.get_source(peer.id, Lane::Bulk).has_capacity())
         .then(|| {
             // A set-up is paid once, so it must not keep a source out of a long download.
@@ -285,7 +285,7 @@ impl Picker {
 
     /// Each importer may take its share of a class. Authorities alone are known to be mostly honest, so a deficit adds up to one request for each,
     /// whatever other peers hold of the link's limit.
-    fn has_budget(&self, round: &Round, class: Class) -> bool {
+    fn has_budget(&self, round: &Round, peer: &Peer, class: Class) -> bool {
         let (requests, state) = (&round.requests, round.state);
         if requests.is_link_overloaded() {
             return false;
@@ -295,11 +295,23 @@ impl Picker {
         // A herd needs slack in its imports. One that fills the peer set has it from members outside that set.
         let share_count = if importer_count > TUNING.mirror_peer_count as u64 { 1 } else { 2 };
         let share_bytes = share_count * requests.compute_link_limit() / importer_count;
+        // Slow start takes many round trips, so an idle link begins it on all connections at once, until
+        // each could carry twice the ledger's rate.
+        let is_cold = || {
+            let window_bytes = 2.0
+                * state.progress.get_ledger_rate()
+                * state.get_round_trip(peer.id).as_secs_f64();
+            class == Class::Remote
+                && is_recent(peer.stored_through, state.progress.target)
+                && state.progress.mode == Mode::CatchingUp
+                && requests.is_link_underused()
+                && requests.get_source(peer.id, Lane::Bulk).received_bytes < window_bytes as u64
+        };
         let deficit_bytes = || {
             state.progress.measure_deficit()
                 * (state.config.eras.get_committee().size() as u64 * REQUEST_UNIT_BYTES) as f64
         };
-        requests.has_link_capacity() && used_bytes < share_bytes
+        requests.has_link_capacity() && (used_bytes < share_bytes || is_cold())
             || class == Class::Authority && (used_bytes as f64) < deficit_bytes()
     }
 }
@@ -349,6 +361,10 @@ impl Round<'_> {
 
     fn find_importers(&self, class: Class) -> Importers {
         let progress = &self.state.progress;
+        // Sharding leaves gaps among the oldest chunks, behind which the feed's checkpoints would pile up.
+        if class == Class::Seed && progress.mode == Mode::Recovering && !progress.has_deficit() {
+            return Importers::ALONE;
+        }
         let newest = self.missing.get_newest().map(get_checkpoint).unwrap_or_default();
         let is_importer = |peer: &Peer| {
             // A peer that skips to a snapshot reports that as pruned.

@@ -393,7 +393,7 @@ impl RequestTable {
         source.record_delivery(now);
         source.is_open = true;
         source.received_bytes += request.item.estimate_bytes();
-        let round_trip = state.get_round_trip(id.1) + state.estimate_jitter();
+        let round_trip = state.get_round_trip(id.1);
         let sample =
             Sample { latency: latency - set_up_time, round_trip, is_demand_limited: false };
         let source = self.get_source_mut(id);

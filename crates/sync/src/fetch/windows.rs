@@ -77,24 +77,36 @@ impl Fetcher {
             && progress.count_pending_checkpoints() == 0
             && self.window_size.length == MIN_WINDOW_LENGTH;
         let key = Key::Window(first);
-        let needs_request = !self.requests.is_requested(key)
-            || is_first && self.requests.list_peers(key).count() < TUNING.tolerance_factor as usize;
-        if !needs_request || self.is_in_pending_window(first) {
+        let is_extra = self.requests.is_requested(key);
+        let request_count = self.requests.list_peers(key).count();
+        if is_extra && !(is_first && request_count < TUNING.tolerance_factor as usize)
+            || self.is_in_pending_window(first)
+        {
             return None;
         }
         // In a herd, a window would wait for its importer, and then get a small share of a full uplink.
         let is_bulk = self.requests.is_bulk_download(state) && !is_recent(first, progress.target);
+        // The set-up of a connection to a distant mirror can outlast the chunks of the first windows.
+        let is_short = progress.count_pending_bytes() < TUNING.reorder_window_bytes / 4;
         let is_idle_source = |peer: &Peer| {
-            is_bulk && !peer.id.is_authority() && is_recent(peer.stored_through, progress.target)
+            is_bulk
+                && (is_short || !peer.id.is_authority())
+                && is_recent(peer.stored_through, progress.target)
         };
-        let allows_authority = !progress.is_lagging() || progress.has_deficit() || is_first;
+        // A whole herd starts at once, so each member asks only one authority.
+        let allows_authority = match is_first {
+            true => !self.requests.list_peers(key).any(|peer| peer.is_authority()),
+            false => !progress.is_lagging() || progress.has_deficit(),
+        };
         let is_allowed = |peer: &Peer, _| {
             (allows_authority || !peer.id.is_authority()) && Some(peer.id) != feed_parent
         };
         let peer = (self.choose_source(state, key, |peer, _| is_idle_source(peer)))
             .or_else(|| self.choose_source(state, key, is_allowed))
-            .or_else(|| self.choose_source(state, key, |peer, _| Some(peer.id) != feed_parent))
-            .or_else(|| self.choose_source(state, key, |_, _| true))?;
+            .or_else(|| {
+                self.choose_source(state, key, |peer, _| !is_extra && Some(peer.id) != feed_parent)
+            })
+            .or_else(|| self.choose_source(state, key, |_, _| !is_extra))?;
         let draw = (now, self.picker.rng.next_u64());
         let (advertised_at, draw) = *self.window_cursors[index].advertised.get_or_insert(draw);
         // A peer with an open lane usually advertises a new checkpoint sooner than a handshake ends.

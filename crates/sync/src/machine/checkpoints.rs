@@ -158,6 +158,9 @@ impl SyncMachine {
         let deadline = self.fetcher.advance(&self.state, &mut self.events, windows, accepts_chunks);
         self.timers.set_deadline(Timer::Fetch, deadline);
 
+        if self.backlog.is_empty() && self.fetcher.is_bulk_herd_member(&self.state) {
+            self.state.progress.record_missing_chunks(self.fetcher.missing.count_chunks() as u64);
+        }
         let progress = &mut self.state.progress;
         let lacks_manifests = windows[0].is_some() && progress.verified.number < progress.target;
         let lacks_chunks = self.reconciler.has_attempts() || !self.fetcher.missing.is_empty();
