@@ -122,7 +122,7 @@ impl Deposits {
         result.unwrap();
         let report = verify_proof_file(&file[..], &self.ledger.eras).unwrap();
         let ProofReport::Statement(statement) = report else { panic!("{report}") };
-        assert_eq!(statement.entry_ids.len() as u64, self.compute_balance(self.last));
+        assert_eq!(statement.entries.len() as u64, self.compute_balance(self.last));
     }
 }
 

@@ -89,6 +89,10 @@ impl<'a> Replay<'a> {
         Ok(self.state.get_balances())
     }
 
+    pub fn get_header(&self) -> &CheckpointHeader {
+        &self.header
+    }
+
     pub fn into_state(self) -> (CheckpointHeader, LedgerState) {
         (self.header, self.state)
     }

@@ -1,6 +1,10 @@
 use std::{fs, os::unix::fs::FileExt, sync::Arc};
 
 use quorumsync::testnet::Layout;
+use quorumsync_client::{
+    api::{Amount, Base64, HistoryRecord, UpdateRecord},
+    proof_file::{ProofLine, StateProof, StatementBalance},
+};
 use quorumsync_ledger::{BuiltCheckpoint, CheckpointBuilder};
 use quorumsync_storage::{
     DataDirectory, DiskFileSystem, EraStore, StateFile, StoreOptions, StoreWriter, open_store,
@@ -390,4 +394,75 @@ fn audit_ignores_the_anchors_that_its_data_directory_has_saved() {
         let error = run_audit(&root, command).unwrap_err();
         assert!(error.contains("retired keys may have signed it"), "{error}");
     }
+}
+
+/// Returns the balance of account 1 and its entry in each checkpoint of a branch with these `transfers`,
+/// each of which is a nonce and an amount.
+fn prove_branch(
+    ledger: &TestLedger,
+    transfers: &[(u64, u64)],
+) -> Vec<(StatementBalance, ProofLine)> {
+    let mut builder =
+        CheckpointBuilder::from_genesis(&ledger.genesis, ledger.create_accounts()).unwrap();
+    let prove_transfer = |(&(nonce, amount), elapsed_ms): (&(u64, u64), u64)| {
+        let (id, account) = (sign_transfer(ledger, nonce).id(), AccountId(1));
+        let update = ledger.sign_update(id, create_transfer(1, amount), b"=1");
+        let BuiltCheckpoint { manifest, chunks, outcomes } =
+            builder.build(create_cut(elapsed_ms), FIRST_RULES_VERSION, [update.clone()]);
+        let CheckpointHeader { number, timestamp_ms, .. } = manifest.header;
+        let certificate = ledger.certify(manifest.header);
+        let checkpoint = CheckpointProof { ancestors: Vec::new(), certificate };
+        let proof = builder.get_state().open_balances(&[account]).into_proof(checkpoint.clone());
+        let (proof, next_proof, eras) = (Base64::from_value(&proof), None, Vec::new());
+        let state = StateProof { checkpoint: number, timestamp_ms, proof, next_proof, eras };
+        let balance = Amount(builder.get_state().get_balance(account).unwrap());
+        let slice = ChunkSlice::build(&manifest.verify_chunks(chunks).unwrap()[0], vec![0]);
+        let proof = InclusionProof::build(checkpoint, &manifest.chunks, &outcomes, vec![slice]);
+        let update = UpdateRecord::new(update.view(), number, outcomes[0]);
+        let entries = vec![HistoryRecord { update, timestamp_ms, balance_after: balance }];
+        let line = ProofLine::Entries { entries, proof: Base64::from_value(&proof) };
+        (StatementBalance { account, balance, state }, line)
+    };
+    transfers.iter().zip(1..).map(prove_transfer).collect()
+}
+
+#[test]
+fn comparison_with_the_history_exposes_a_statement_that_retired_keys_have_forged() {
+    let ledger = TestLedger::new(1, 4, 2);
+    let (checkpoints, era_file) = build_closed_era(&ledger);
+    let child = CheckpointHeader {
+        timestamp_ms: checkpoints[4].manifest.header.timestamp_ms,
+        ..checkpoints[3].manifest.header
+    };
+    let root = store_checkpoints(&ledger, checkpoints);
+    fs::write(root.path().join("eras.json"), era_file).unwrap();
+    let genuine = prove_branch(&ledger, &[(0, 10), (1, 10), (2, 10)]);
+    let compare =
+        |opening: &StatementBalance, entries: &[&ProofLine], closing: &StatementBalance| {
+            let ends = [ProofLine::Opening(opening.clone()), ProofLine::Closing(closing.clone())];
+            let lines = [&[&ends[0]], entries, &[&ends[1]]].concat();
+            let lines = lines.iter().map(|line| serde_json::to_string(line).unwrap() + "\n");
+            fs::write(root.path().join("statement.jsonl"), String::from_iter(lines)).unwrap();
+            let mut command = create_command("verify statement.jsonl --genesis genesis.json");
+            run_command(command.current_dir(&root)).unwrap();
+            run_audit(&root, "verify --statement statement.jsonl").err().unwrap_or_default()
+        };
+    let (opening, closing, entries) =
+        (&genuine[0].0, &genuine[2].0, [&genuine[1].1, &genuine[2].1]);
+    assert_eq!(compare(opening, &entries, closing), "");
+
+    let other_opening = prove_branch(&ledger, &[(0, 5), (1, 15)]);
+    let other_amounts = prove_branch(&ledger, &[(0, 10), (1, 1), (2, 19)]);
+    let extra = prove_branch(&ledger, &[(0, 10), (1, 20), (9, 0)]);
+    let next = CheckpointProof { ancestors: Vec::new(), certificate: ledger.certify(child) };
+    let mut later_closing = closing.clone();
+    later_closing.state.next_proof = Some(Base64::from_value(&next));
+    let errors = [
+        compare(&other_opening[0].0, &[&other_opening[1].1, entries[1]], closing),
+        compare(opening, &[&other_amounts[1].1, &other_amounts[2].1], closing),
+        compare(opening, &[entries[0], entries[1], &extra[2].1], closing),
+        compare(opening, &entries, &later_closing),
+    ];
+    let expected = ["checkpoints 1", "alters update", "invents update", "time of checkpoint 4"];
+    assert!(errors.iter().zip(expected).all(|(error, text)| error.contains(text)), "{errors:?}");
 }

@@ -2,9 +2,11 @@
 
 use std::fmt;
 
-use quorumsync_types::{AccountId, CheckpointHeader, UpdateId};
+use quorumsync_types::{
+    AccountId, CheckpointHeader, CheckpointNumber, Outcome, UpdateDigest, UpdateId,
+};
 
-use crate::api::Timestamp;
+use crate::api::{HistoryRecord, Timestamp, UpdateRecord};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ProvenCheckpoint {
@@ -28,12 +30,29 @@ pub struct StatementReport {
     pub closing: ProvenCheckpoint,
     pub closing_balance: u64,
     /// In execution order.
-    pub entry_ids: Vec<UpdateId>,
+    pub entries: Vec<StatementEntry>,
     /// The sums of the applied transfers from and to other accounts.
     pub received: u128,
     pub paid: u128,
-    /// Set by a caller that has compared `entry_ids` with all updates of the period.
+    /// Set by a caller that has compared `entries` with all updates of the period.
     pub is_complete: bool,
+}
+
+/// What fixes an entry of a statement, other than its `balance_after`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StatementEntry {
+    pub id: UpdateId,
+    pub digest: UpdateDigest,
+    pub checkpoint: CheckpointNumber,
+    pub timestamp_ms: u64,
+    pub outcome: Outcome,
+}
+
+impl From<&HistoryRecord> for StatementEntry {
+    fn from(record: &HistoryRecord) -> Self {
+        let UpdateRecord { id, digest, checkpoint, outcome, .. } = record.update;
+        Self { id, digest, checkpoint, timestamp_ms: record.timestamp_ms, outcome }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -94,7 +113,7 @@ impl fmt::Display for StatementReport {
         let Self { account, opening, closing, received, paid, .. } = self;
         writeln!(formatter, "statement of account {account}")?;
         writeln!(formatter, "opening balance {} at {opening}", self.opening_balance)?;
-        writeln!(formatter, "{} entries: received {received}, paid {paid}", self.entry_ids.len())?;
+        writeln!(formatter, "{} entries: received {received}, paid {paid}", self.entries.len())?;
         writeln!(formatter, "closing balance {} at {closing}", self.closing_balance)?;
         writeln!(
             formatter,

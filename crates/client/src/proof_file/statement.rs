@@ -5,7 +5,9 @@ use quorumsync_types::{
     UpdateId, require_match,
 };
 
-use super::{ProofLine, ProvenCheckpoint, StateProof, StatementBalance, StatementReport};
+use super::{
+    ProofLine, ProvenCheckpoint, StateProof, StatementBalance, StatementEntry, StatementReport,
+};
 use crate::{
     ClientError, MirrorClient, NodeClient,
     api::{
@@ -75,7 +77,7 @@ impl RunningBalance {
     pub fn finish(
         self,
         closing: ProvenBalance,
-        entry_ids: Vec<UpdateId>,
+        entries: Vec<StatementEntry>,
     ) -> Result<StatementReport, InvalidData> {
         let (opening, number) = (self.opening, closing.checkpoint.header.number);
         let last = self.last_entry.map_or(opening.checkpoint.header.number, |(number, _)| number);
@@ -88,7 +90,7 @@ impl RunningBalance {
             opening_balance: opening.balance,
             closing: closing.checkpoint,
             closing_balance: closing.balance,
-            entry_ids,
+            entries,
             received: self.received,
             paid: self.paid,
             is_complete: false,
@@ -133,7 +135,7 @@ impl MirrorClient {
         }
         opening_line.state.eras = eras.iter_transitions(EraNumber::GENESIS).collect();
         handle_line(ProofLine::Opening(opening_line))?;
-        let (mut running, mut entry_ids) = (RunningBalance::new(opening), Vec::new());
+        let (mut running, mut listed) = (RunningBalance::new(opening), Vec::new());
         let mut start = first;
         while start < last {
             let mut result = self.read_segment(running, start, closing, eras).await;
@@ -148,12 +150,12 @@ impl MirrorClient {
             let groups;
             (groups, running, start) = result?;
             for (entries, proof) in groups {
-                entry_ids.extend(entries.iter().map(|entry| entry.update.id));
+                listed.extend(entries.iter().map(StatementEntry::from));
                 handle_line(ProofLine::Entries { entries, proof })?;
             }
         }
         handle_line(ProofLine::Closing(closing_line))?;
-        Ok(running.finish(closing, entry_ids).map_err(ClientError::from)?)
+        Ok(running.finish(closing, listed).map_err(ClientError::from)?)
     }
 
     /// Reads the entries after checkpoint `start`, through the returned one, whose proven balance they

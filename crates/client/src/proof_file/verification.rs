@@ -7,14 +7,14 @@ use std::{
 
 use pariter::IteratorExt;
 use quorumsync_types::{
-    BalanceProof, CheckpointHeader, Digest, EraTable, InvalidData, UpdateId, compute_balances_root,
+    BalanceProof, CheckpointHeader, Digest, EraTable, InvalidData, compute_balances_root,
     require_match,
 };
 use serde::de::DeserializeOwned;
 
 use super::{
-    BalanceRow, ProofLine, ProofReport, ProvenCheckpoint, StatementBalance, StatementReport,
-    StreamReport,
+    BalanceRow, ProofLine, ProofReport, ProvenCheckpoint, StatementBalance, StatementEntry,
+    StatementReport, StreamReport,
     statement::{ProvenBalance, RunningBalance},
 };
 use crate::{
@@ -99,10 +99,10 @@ fn verify_statement(
     eras: &EraTable,
 ) -> Result<StatementReport, ProofFileError> {
     let (mut running, mut closing) = (RunningBalance::new(opening), None);
-    let mut entry_ids = Vec::<UpdateId>::new();
+    let mut listed = Vec::new();
     let add_line = |line| match (line, closing) {
         (ProvenLine::Entries(entries), None) => {
-            entry_ids.extend(entries.iter().map(|entry| entry.update.id));
+            listed.extend(entries.iter().map(StatementEntry::from));
             entries.iter().try_for_each(|entry| running.add_entry(entry))
         }
         (ProvenLine::Closing(balance), None) => {
@@ -114,7 +114,7 @@ fn verify_statement(
     process_lines(input, |line| verify_line(line, eras), add_line)?;
     let closing = closing
         .ok_or_else(|| InvalidData::malformed("statement", "its closing line is missing"))?;
-    Ok(running.finish(closing, entry_ids)?)
+    Ok(running.finish(closing, listed)?)
 }
 
 fn verify_stream(
