@@ -57,3 +57,8 @@ The state machine's thread grows fastest, and it is the one part that cannot use
 
 **The question.** What do replayed commitments cost 40 authorities at the full rate, and how long does one distant mirror with two sources need? On one machine both have missed their limits at times, and a lack of CPU could never
 be excluded as the cause. `scenarios/scale/replay-and-reconciliation-54.toml` needs 54 machines with 224 cores.
+
+## Fifteen minutes of attacks on the leaders
+
+**The question.** Does visibility p99 stay within 1.2 s in three zones, at the full rate, under the worst known attack? The simulator has no CPU costs, and one machine cannot run 40 authorities at this rate without adding its own delay.
+`scenarios/latency/long-attack-48.toml` needs 48 machines of 4 cores.

@@ -114,3 +114,8 @@ Latency fell, and duplicates fell from half of an authority's updates to a tenth
 
 In `peak-105.toml` the committee now saved 100,000/s before the authorities' pause and 101,600 from 5 s after it. Visibility p99 after the jump was 1.55 s. Survivors answered 99.75%, and were behind for up to 1.7 s.
 The returning mirrors first answered after 8.1 s at the median and 14.1 s at worst, and some failed reads again later.
+
+## Paced commitments, and fewer children for roots
+
+**The questions.** Each commitment left as one burst of 39 copies, which the machines' queues turned into loss and delay; no simulator has those queues. Does pacing restore the limit, now that roots also have fewer children?
+The same machines then gain 84 more for `scenarios/scale/peak-herd-189.toml`: does a herd of 100 return within 1.2 times its floor + 2 s while the load jumps to 100,000/s and the committee changes?
