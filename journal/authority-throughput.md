@@ -24,6 +24,10 @@ So the aim is met with IFMA, and **missed without it**. Signatures alone cost ab
 With IFMA the profile is now flat: signatures 25%, the allocator 8%, wake-ups 8%, file writes 8%, JSON and Base64 6%, BLAKE3 5%. JSON
 grows with an authority's share of the clients, and a lone authority needed 34 and 43 us in two runs of earlier builds.
 
+**Measured again** after the changes of [committee-at-the-peak.md](committee-at-the-peak.md): 22.3 us with IFMA (one run on the loaded machine, before the pacing), and 39.5, 43.1 and 43.8 with AVX2 only.
+`one-authority-intake.toml`, `invalid-updates.toml` and `receipts.toml` passed three times each on the latter, at 60,100, 45,100 and 20,000 updates/s. With IFMA, the kernel's zeroing of new pages was 22% of that run's profile, which includes the data in memory.
+Larger batches would not close the gap: by Pippenger's count of additions, 512 signatures instead of 256 save about 1 us.
+
 ## Signatures
 
 Microseconds per signature, with 256 distinct keys. Each figure is the least of 150 interleaved rounds on one core of a heavily
