@@ -57,6 +57,16 @@ standing queue, and left the link idle between bursts.
 | Pace by the congestion window | Not built. The window is unlimited until the first congestion |
 | Send the copies one after another, 1 MiB at a time | Built. The rate is a constant that fits 1 Gbit/s, or the stream's if that is more. Slower links get no pacing. Intake stops beyond 50 ms of backlog |
 
+With pacing, and with feeds that take two stripes of an authority instead of three, **148,900 of 150,000 were saved**. Retransmissions of the streams fell to at most 0.6%, and agreement to 98 ms. At 190,000, 145,000 were saved.
+
+## The tail was the client's window
+
+We took the slow samples at 100,000/s for the busiest authorities' uplinks. But with pacing p99 was still 1.22 s, and **the same seven samples** were among the slowest eight in both runs, at about twice the usual time. So the
+workload chose them. A request holds 160 KiB, or 320 of these updates, and only the busiest authorities' batches are larger. Each submission began with a window of one request, so its second waited for the receipts of its first.
+At 150,000/s the mean batch is that large, and p90 was 1.45 s.
+
+A submission now starts with as many bytes as the client has had sent and saved within the last resend delay. A new or idle client still starts with one request. This has not run on separate machines.
+
 ## Returning authorities
 
 | cause | change |

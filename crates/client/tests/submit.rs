@@ -339,6 +339,26 @@ async fn receipts_arrive_while_other_updates_of_their_request_are_pending() {
 }
 
 #[tokio::test]
+async fn second_request_waits_for_the_first_only_until_the_link_has_carried_two() {
+    let behaviors = [Behavior::Hang, Behavior::Save, Behavior::Save, Behavior::Save];
+    let MockCommittee { ledger, client, received } =
+        MockCommittee::start(behaviors, NO_TIMED_RESEND).await;
+    let updates = Vec::from_iter((0..3000).map(|nonce| create_transfer(&ledger, nonce, 1)));
+    let submit_behind_hung_request = async |timeout| {
+        let (sender, mut results) = tokio::sync::mpsc::unbounded_channel();
+        let send_results = move |results: Vec<_>| sender.send(results.len()).unwrap();
+        tokio::select! {
+            () = client.submit_with_callback(Some(0), &updates[..1001], send_results) => None,
+            result_count = tokio::time::timeout(timeout, results.recv()) => result_count.ok()?,
+        }
+    };
+    assert_eq!(submit_behind_hung_request(Duration::from_millis(500)).await, None);
+    assert!(received.lock().unwrap().iter().all(|&(authority, _)| authority == 0));
+    assert!(client.submit_starting_at(1, &updates).await.iter().all(Result::is_ok));
+    assert_eq!(submit_behind_hung_request(NO_TIMED_RESEND.timeout).await, Some(1));
+}
+
+#[tokio::test]
 async fn results_of_several_requests_are_in_the_order_of_their_updates() {
     let committee = MockCommittee::start([Behavior::Save; 4], NO_TIMED_RESEND).await;
     assert!(committee.submit(2_500).await.into_iter().eq((0..2_500).map(Ok)));

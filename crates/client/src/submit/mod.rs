@@ -152,7 +152,9 @@ impl Client {
     ) {
         let first_index =
             first_index.unwrap_or_else(|| rand::random_range(0..self.authorities.len()));
-        let window = BatchWindow::new(self.policy.resend_after);
+        let resend_delay = self.compute_resend_delay();
+        let carried_byte_count = self.observations.lock().count_saved_bytes(resend_delay);
+        let window = BatchWindow::new(self.policy.resend_after, carried_byte_count);
         let deadline = Instant::now() + self.policy.timeout;
         let (window, handle_results, mut end) = (&window, &Mutex::new(handle_results), 0);
         let batches = split_batches(updates).zip(first_index..).map(|(batch, index)| {
@@ -236,7 +238,8 @@ impl Client {
                         self.observations.lock().record_timeout(authority, sent_at);
                     }
                     if !is_any_pending {
-                        self.observations.lock().record_success(authority, sent_at, timeout);
+                        let sizes = attempt.indexes.iter().map(|&index| updates[index].bytes().len());
+                        self.observations.lock().record_success(authority, sent_at, timeout, sizes.sum());
                     }
                     if batch.pending.is_empty() {
                         self.retry_budget.lock().record_success();

@@ -25,6 +25,7 @@ pub(super) struct Observations {
 struct Save {
     sent_at: Instant,
     received_at: Instant,
+    byte_count: usize,
 }
 
 impl Observations {
@@ -59,6 +60,12 @@ impl Observations {
         latency.mul_f64(LATENCY_FACTOR).clamp(resend_after, MAX_RESEND_FACTOR * resend_after)
     }
 
+    /// Returns at most the update bytes that were both sent and saved within the last `period`.
+    pub fn count_saved_bytes(&self, period: Duration) -> usize {
+        let saves = self.newest_saves.values().filter(|save| save.sent_at.elapsed() < period);
+        saves.map(|save| save.byte_count).sum()
+    }
+
     /// Blames nobody during a stall: no later request is saved, and another authority has just timed out.
     pub fn record_timeout(&mut self, authority: usize, sent_at: Instant) {
         let is_stalled = self.newest_saves.values().all(|save| save.sent_at <= sent_at)
@@ -73,8 +80,14 @@ impl Observations {
     }
 
     /// A late receipt excuses no timeout: `authority` may have waited for another to save the updates.
-    pub fn record_success(&mut self, authority: usize, sent_at: Instant, timeout: Duration) {
-        let save = Save { sent_at, received_at: Instant::now() };
+    pub fn record_success(
+        &mut self,
+        authority: usize,
+        sent_at: Instant,
+        timeout: Duration,
+        byte_count: usize,
+    ) {
+        let save = Save { sent_at, received_at: Instant::now(), byte_count };
         if self.newest_saves.get(&authority).is_none_or(|newest| newest.sent_at <= sent_at) {
             self.newest_saves.insert(authority, save);
         }
@@ -101,7 +114,7 @@ mod tests {
         let mut observations = Observations::default();
         let received_at = Instant::now() + 100 * SECOND;
         for (authority, expected) in [SECOND, SECOND, 3 * SECOND].into_iter().enumerate() {
-            let save = Save { sent_at: received_at - 2 * SECOND, received_at };
+            let save = Save { sent_at: received_at - 2 * SECOND, received_at, byte_count: 1 };
             observations.newest_saves.insert(authority, save);
             assert_eq!(observations.compute_resend_delay(SECOND, 2), expected);
         }
@@ -117,7 +130,7 @@ mod tests {
             let (mut observations, sent_at) =
                 (Observations::default(), Instant::now() - 10 * SECOND);
             if is_later_request_saved {
-                observations.record_success(8, sent_at + SECOND / 2, SECOND);
+                observations.record_success(8, sent_at + SECOND / 2, SECOND, 1);
             }
             (0..3).for_each(|authority| observations.record_timeout(authority, sent_at));
             assert_eq!([0, 1, 2].map(|first| choose_first(&mut observations, first)), expected);

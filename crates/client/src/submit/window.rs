@@ -26,8 +26,7 @@ pub(super) fn split_batches(mut updates: &[Update]) -> impl Iterator<Item = &[Up
     })
 }
 
-/// The batches that may await their first reply. It starts at one, and doubles with each round of
-/// replies that shows no queue.
+/// The batches that may await their first reply. It doubles with each round of replies that shows no queue.
 pub(super) struct BatchWindow {
     slots: Semaphore,
     resend_after: Duration,
@@ -41,9 +40,11 @@ struct WindowState {
 }
 
 impl BatchWindow {
-    pub fn new(resend_after: Duration) -> Self {
-        let state = Mutex::new(WindowState { slot_count: 1, base_latency: None });
-        Self { slots: Semaphore::new(1), resend_after, state }
+    /// Starts with one batch, or with the `carried_byte_count` that the link has just carried in time.
+    pub fn new(resend_after: Duration, carried_byte_count: usize) -> Self {
+        let slot_count = (carried_byte_count / MAX_BATCH_BYTES).max(1);
+        let state = Mutex::new(WindowState { slot_count, base_latency: None });
+        Self { slots: Semaphore::new(slot_count), resend_after, state }
     }
 
     pub async fn acquire_slot(&self) -> SemaphorePermit<'_> {
