@@ -38,6 +38,39 @@ Our first reading blamed the tunnel's load on our packets. But machines whose mi
 **The questions.** Do mirrors now stay current under those attackers? The simulator says so, but it did not predict the first run. That failure did not depend on the backlog, so an outage of 120 s answers it at a third of the cost.
 And does a herd return within 1.2 times the floor + 2 s across 200 ms, from zones without an authority? `scenarios/scale/distant-herd-200.toml` uses the same 192 machines.
 
+The build had the simplified scheduler, the lighter data path, and the first form of the feed's hedged sketches. No promise was violated.
+
+| seconds after the restart | floor | 99% of the bytes, half | first answer, half | stays `current`: half, 90%, last | target |
+|---|---|---|---|---|---|
+| zone outage of 120 s, with the attackers | 10.7 | 17.5 | 20.7 | 20.9, 21.2, **22.1** | 13.9 |
+| outage of 180 s, across 200 ms | 16.1 | 26.3 | 27.5 | 28.5, 31.2, **34.8** | 21.3 |
+
+**The zone outage.** The joint collapses are gone, and relapses fell from 1,238 in 145 s to 46 in 60 s. Survivors answered 88% of their reads over those 60 s, and 77% until the herd was current, against 47% before. Both miss 99.9%.
+
+| survivors until the herd was current | before | after |
+|---|---|---|
+| the 60 that share a machine with an honest mirror | 50% | 83% |
+| the 20 that share one with an attacker's process | 41% | 61% |
+
+They still upload 140 Mbit/s each from saturated machines while they fall behind, and about five never recovered. The herd's link filled slowly: 148, 378, 590, 631 and 690 Mbit/s in seconds 2, 4, 6, 8 and 10.
+It sent 20% more than it received, and needed 3.2 s from the last 1% of the bytes to its first answer. The six authorities signed after 23.2 s, against a target of 21.4.
+
+**Across 200 ms** the survivors answered every read. The herd received its first update after 3.1 s, and used 53% of its link on average; all of its threads slept 40% of the time. It relapsed 120 times.
+The last mirror lost 1.4 of its 3 cores to its host.
+
+## A herd at the peak, across a change of the committee
+
+`scenarios/scale/peak-herd-189.toml` ran on the [machines of the peak](peak-on-separate-machines.md) and 84 more, with that entry's paced build. 100 mirrors on four cores return after 180 s.
+Five seconds later the load jumps to 100,000/s, and after five more four members are replaced. No promise was violated.
+
+| seconds after the restart; the floor is 21.7 and the target 28.0 | half | 90% | last |
+|---|---|---|---|
+| 99% of the bytes | 20.5 | 21.1 | 22.9 |
+| **`current`** | 23.4 | 24.7 | **26.3** |
+
+The mean mirror received at 90% of its link, and used 0.76 cores. Survivors answered every read, the ledger saved 100,100/s, and the handover took 0.81 s. The scenario's one miss is 7 relapses.
+These hosts stole almost nothing, and the last mirrors were only a little slower than the median, so there was no tail.
+
 ## A committee of 100
 
 **The question.** Do 100 authorities save 20,000 updates/s, and which cost grows fastest with their number? Each checks every signature and talks to 99 others, which takes more cores than one machine has.

@@ -119,3 +119,24 @@ The returning mirrors first answered after 8.1 s at the median and 14.1 s at wor
 
 **The questions.** Each commitment left as one burst of 39 copies, which the machines' queues turned into loss and delay; no simulator has those queues. Does pacing restore the limit, now that roots also have fewer children?
 The same machines then gain 84 more for `scenarios/scale/peak-herd-189.toml`: does a herd of 100 return within 1.2 times its floor + 2 s while the load jumps to 100,000/s and the committee changes?
+
+The build had pacing, and the rewritten refills and roots shortly before their last fixes.
+
+| offered updates/s | 20,000 | 60,000 | 100,000 | 125,000 | 150,000 | 190,000 |
+|---|---|---|---|---|---|---|
+| saved/s | 20,400 | 60,900 | 100,300 | 123,500 | **148,900** | 145,000 |
+| `current` reads answered | 100% | 100% | 100% | 100% | **100%** | 100% |
+| visibility p99, s | 0.73 | 0.88 | 1.22 | | | |
+
+150,000 counts for the first time, with 99.3% saved. The step at 125,000 misses 99% by 0.2 points; it is measured over 12 s, in which one checkpoint is about 2%. The two changes were not measured apart.
+The slowest samples at 100,000 were the same in both runs: the client library sent a large submission's second request only after the receipts of its first.
+
+| `peak-105.toml` | at 9b88239e | a0013ac7 | paced | target |
+|---|---|---|---|---|
+| after the jump: visibility p99 | 1.69 s | 1.55 s | 1.22 s | 1 s |
+| survivors after the faults: `current` reads | 99.47% | 99.75% | **99.91%** | 99.9% |
+| their longest time behind | 2.1 s | 1.7 s | 1.4 s | 1 s |
+| saved/s from 5 s after the authorities' pause began | 89,600 | 101,600 | **100,400** | 99,000 |
+| returning mirrors' first answer: half, last | 8.1, 10.0 s | 8.1, 14.1 s | 8.5, 14.3 s | 10 s |
+
+**The last returning mirrors became slower,** although all have 99% of their bytes after 7.6 s, and some fail reads again later. That is not traced. [The herd at the peak](hard-cases-on-separate-machines.md) has its own entry.
