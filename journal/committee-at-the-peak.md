@@ -66,6 +66,8 @@ workload chose them. A request holds 160 KiB, or 320 of these updates, and only 
 At 150,000/s the mean batch is that large, and p90 was 1.45 s.
 
 A submission now starts with as many bytes as the client has had sent and saved within the last resend delay. A new or idle client still starts with one request. This has not run on separate machines.
+On one machine, four authorities with batches of 400 updates had a visibility p90 of 448 and 404 ms before, and 321 and 317 after (alternating runs; p99 553 and 546, against 512 and 380).
+With so few authorities the estimate is at times a single request, since it counts only each one's newest.
 
 ## Returning authorities
 
@@ -75,7 +77,8 @@ A submission now starts with as many bytes as the client has had sent and saved 
 | They also received every stream, which took 40% of their link and which they could not use. Each paused peer had a send queue of up to 32 MiB at every owner | A `Have` says that its sender syncs. Such a peer, and one that is silent and disconnected, gets no commitments |
 | After ten minutes, six had stored everything in about 65 s and signed after 113 s. One thread read and hashed the history again for the builder, at 85 MB/s | It is read on up to eight threads |
 
-With the first two, `peak-105.toml` saved 101,600/s from 5 s after the pause, against 89,600.
+With the first two, `peak-105.toml` saved 101,600/s from 5 s after the pause, against 89,600, and 100,400 in a later run. Six that returned beside a herd after 120 s signed after 23.2 s, where twice the floor is 22.
+The outage of 600 s has not run again.
 
 Letting the builder skip to the store's state would avoid most of that reading. It was not built: its duplicate filter would be incomplete for `max_ttl_ms`, and a build in that time would fork the node.
 
