@@ -8,6 +8,7 @@
 
 mod archiver;
 mod backfill;
+mod directory;
 mod eras;
 mod error;
 mod genesis_files;

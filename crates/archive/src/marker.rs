@@ -73,3 +73,47 @@ fn parse<T: DeserializeOwned>(objects: &Objects, bytes: &[u8]) -> Result<T> {
 pub(crate) fn encode_json(value: &impl Serialize) -> Vec<u8> {
     (serde_json::to_string_pretty(value).expect("the value has a JSON form") + "\n").into()
 }
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use quorumsync_types::{AuthorityIndex, testing::TestLedger};
+
+    use super::*;
+    use crate::Location;
+
+    #[test]
+    fn write_to_a_detached_directory_does_not_create_a_new_archive() {
+        let parent = tempfile::tempdir().unwrap();
+        let [root, detached] = ["archive", "detached"].map(|name| parent.path().join(name));
+        fs::create_dir(&root).unwrap();
+        let objects = Objects::new(&Location::Directory(root.clone())).unwrap();
+        let ledger = TestLedger::with_parameters(1, 1, 100, Default::default()).unwrap();
+        let marker = Marker::new(ledger.eras.ledger_id(), AuthorityIndex(0).into());
+        marker.claim_archive(&objects).unwrap();
+
+        // The volume is detached between the check of the marker and the write.
+        fs::rename(&root, &detached).unwrap();
+        let paths = ["segments/00000000/object", "object"];
+        let results = paths.map(|path| {
+            [objects.create_object(path, "a".into()), objects.replace_object(path, "a".into())]
+        });
+        assert!(marker.claim_archive(&objects).is_err(), "a restart claims a new archive");
+        assert!(!root.exists());
+        for result in results.into_iter().flatten() {
+            assert!(matches!(result, Err(ArchiveError::Unavailable { .. })), "{result:?}");
+        }
+
+        fs::rename(&detached, &root).unwrap();
+        marker.claim_archive(&objects).unwrap();
+        for path in paths {
+            objects.create_object(path, "b".into()).unwrap();
+            objects.create_object(path, "c".into()).unwrap();
+            assert_eq!(objects.read_object(path, 1).unwrap(), "b");
+            objects.replace_object(path, "d".into()).unwrap();
+            assert_eq!(objects.read_object(path, 1).unwrap(), "d");
+        }
+        assert_eq!(objects.list_names("segments/00000000").unwrap(), ["object"]);
+    }
+}

@@ -18,7 +18,12 @@ use object_store::{
 use rustix::io::Errno;
 use tokio::runtime::Runtime;
 
-use crate::{ArchiveError, Location, error::Result, s3};
+use crate::{
+    ArchiveError, Location,
+    directory::{sync_parents, write_file},
+    error::Result,
+    s3,
+};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 /// A timeout grows by the time that the operation's bytes take at this rate.
@@ -83,7 +88,7 @@ impl Objects {
             Ok(match location {
                 Location::Directory(path) => {
                     let prefix = object_store::path::Path::from_absolute_path(path)?;
-                    let store = PrefixStore::new(LocalFileSystem::new().with_fsync(true), prefix);
+                    let store = PrefixStore::new(LocalFileSystem::new(), prefix);
                     Self {
                         directory: Some(path.clone()),
                         ..Self::from_store(Arc::new(store), &url)
@@ -207,14 +212,12 @@ impl Objects {
             file.sync_all()?;
             #[cfg(target_os = "linux")]
             rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
-            (relative_path.ancestors().skip(1))
-                .try_for_each(|parent| File::open(directory.join(parent))?.sync_all())
+            sync_parents(directory, &relative_path)
         })
         .map(drop)
     }
 
-    /// Fails if the directory is missing. A write would create it, also in place of a volume that is
-    /// not mounted.
+    /// Fails if the directory is missing, as it is when its volume is not mounted.
     pub(crate) fn require_directory(&self) -> Result<()> {
         self.access_directory("open", "", |directory| directory.read_dir()).map(drop)
     }
@@ -240,6 +243,13 @@ impl Objects {
 
     fn put_object(&self, path: &str, payload: PutPayload, mode: PutMode) -> Result<()> {
         self.run("write", path, payload.content_length() as u64, async {
+            if let Some(root) = self.directory.clone() {
+                let relative_path = PathBuf::from(path);
+                let write = move || write_file(&root, &relative_path, &payload, &mode);
+                return tokio::task::spawn_blocking(write).await?.map_err(|error| {
+                    object_store::Error::Generic { store: "directory", source: error.into() }
+                });
+            }
             match self.store.put_opts(&path.into(), payload, mode.into()).await {
                 Ok(_) | Err(object_store::Error::AlreadyExists { .. }) => Ok(()),
                 // The bucket is missing, not the object.
