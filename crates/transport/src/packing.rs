@@ -6,6 +6,7 @@
 use std::{
     collections::VecDeque,
     sync::{Arc, Weak},
+    time::{Duration, Instant},
 };
 
 use bytes::Bytes;
@@ -18,6 +19,7 @@ use crate::frame::Frame;
 /// A relay forwards a feed frame within milliseconds. A later replay packs it again.
 const MAX_RECENT_FRAME_BYTES: usize = 8 << 20;
 const MAX_RECENT_FRAME_COUNT: usize = 512;
+const MAX_RECENT_FRAME_AGE: Duration = Duration::from_millis(300);
 
 pub(crate) struct MessagePacker {
     pub codec: Codec,
@@ -79,17 +81,19 @@ fn encode_frame(codec: &Codec, message: Message, received: Option<Bytes>) -> Fra
 /// reference keeps a frame's address from being reused, and its content from being changed in place.
 #[derive(Default)]
 struct RecentFrames {
-    frames: VecDeque<(Weak<Signed<FeedFrame>>, Bytes)>,
+    frames: VecDeque<(Weak<Signed<FeedFrame>>, Bytes, Instant)>,
     byte_count: usize,
 }
 
 impl RecentFrames {
     fn add_frame(&mut self, frame: &Arc<Signed<FeedFrame>>, packed: Bytes) {
         self.byte_count += packed.len();
-        self.frames.push_front((Arc::downgrade(frame), packed));
+        let now = Instant::now();
+        self.frames.push_front((Arc::downgrade(frame), packed, now + MAX_RECENT_FRAME_AGE));
         while (self.byte_count > MAX_RECENT_FRAME_BYTES
-            || self.frames.len() > MAX_RECENT_FRAME_COUNT)
-            && let Some((_, oldest)) = self.frames.pop_back()
+            || self.frames.len() > MAX_RECENT_FRAME_COUNT
+            || self.frames.back().is_some_and(|&(_, _, expires_at)| expires_at <= now))
+            && let Some((_, oldest, _)) = self.frames.pop_back()
         {
             self.byte_count -= oldest.len();
         }
@@ -97,6 +101,6 @@ impl RecentFrames {
 
     fn find_bytes(&self, frame: &Arc<Signed<FeedFrame>>) -> Option<Bytes> {
         let mut frames = self.frames.iter();
-        frames.find(|(other, _)| other.as_ptr() == Arc::as_ptr(frame)).map(|entry| entry.1.clone())
+        frames.find(|(other, ..)| other.as_ptr() == Arc::as_ptr(frame)).map(|entry| entry.1.clone())
     }
 }
