@@ -56,6 +56,8 @@ The same catch-up with 100 million accounts, on another such machine.
 
 All three runs reach 1 million updates/s, the last barely. Both builds slowed from round to round, so this shows no change of the rate. The CPU time rose by 11%, probably for the one snapshot that the old build did not reach.
 
+After commits began to [exchange the two copies of the state](mirror-cpu.md), one more run gave 26 to 58 ms on all six nodes. The cause of the gain was not isolated.
+
 ## What is left
 
 - Pruning, an index rebuild and a skip ahead still wait for a running snapshot.

@@ -33,3 +33,81 @@ A scratch program read 400 random chunks of a cold file: 330 us of CPU time each
 | jemalloc keeps free pages for 60 s, and has no separate arena for large buffers | A live node purged its index buffers between two runs, and touched them again. |
 | Idle connections send a fifth of the heartbeats, and all heartbeats share wake-ups | See [connections.md](connections.md#idle-connections). |
 | The genesis keys load after the state, and genesis balances stay out of the page cache | With a cold cache both competed for the first 0.57 s. |
+| The updates of a feed batch share one allocation | Allocating, promoting and freeing each was 5% of a live mirror's profile. |
+| The transport forgets packed feed frames after 300 ms | It kept 8 MiB at any rate. |
+| Tree nodes are prefetched before they are overwritten | The loop that stores them fell from 3.0% to 2.0% of that profile. |
+
+Most were measured in groups, on a machine with a load average of 40 to 350, so none has a figure of its own. The first six together, without the stack of buffers, took the profile without its page faults from 2.2 to 1.3 us per update,
+in one run each. The next group left it at 1.5, which is within that machine's noise.
+
+## Results
+
+All on quiet 32-core virtual machines. The one that was checked had no AVX-512. The figures are the median mirror's us per update from `scripts/measure_mirror_cpu.py`, in three alternating rounds.
+
+| | `c8a83d6` | Now | Ratio of the medians | Target |
+|---|---|---|---|---|
+| Herd | 4.40, 3.79, 3.73 | 2.04, 2.18, 2.17 | **0.57** | 0.5, **missed** |
+| Live | 10.47, 10.31, 10.37 | 5.28, 5.87, 5.41 | **0.52** | 0.4, **missed** |
+
+The herd's scenario lasts 4 s, so first touches and the start's frequent commits weigh twelve times as much as at full size. A member peaked at 860 to 880 MiB.
+
+| | Result | Target |
+|---|---|---|
+| A member with a fifth of three cores and its own disk, under a real-time loop | 16.0 and 18.4 s: **1.11 and 1.25** times the median | 1.1, **missed** |
+| `scenarios/herd/straggler.toml` on tmpfs, one run | 19.5 s: **1.35**; the others were not delayed | 1.1, **missed** |
+| The slowest checkpoint around a snapshot of 100 million accounts, beyond the usual delay; six nodes, one run | 26 to 58 ms | 100 ms |
+| A lone catch-up of 12 million updates on one core | 9.1 and 9.3 s, at 750 to 770 ns per update | `ab818bb` took 6.4 to 8.3 s on another such machine, **missed** |
+| The same on four cores | 6.7 and 6.8 s, or 1.0 GB/s | Four concurrent `dd` wrote 0.93 GB/s there |
+| Four mirrors of four cores without link caps, on tmpfs | 14.5 s at the machine's first use of that memory, then 6.8 s: 1.76 million updates/s each | 2 million, **missed** |
+| The same on that one disk | 37.6 s, or about 0.73 GB/s in all: 78% of `dd` | 80%, **missed** |
+
+The host delayed its machine's cores by 62 s in all during the round with 1.25, and by 7 s during the one with 1.11.
+
+On separate machines, in two zone outages with attackers, the median member used 0.52 cores at 865 Mbit/s of updates before and 0.48 at 915 after: 2.45 and 2.15 us per update, from five and three samples of 1 s.
+Half as many threads waited for a core. Its first two seconds still took 2.3 CPU s, and a survivor still used 0.3 cores while it served the herd and the attackers. Those runs had different machines and feeds.
+
+## The roofline
+
+In ns per update of a member that serves 0.6 copies, from one profile after most of the changes. The least costs are estimates for data in the cache.
+
+| | Measured | Least |
+|---|---|---|
+| Sockets, both directions | 210 | 80 |
+| AES-GCM | 60 | 50 |
+| rustls's copies and buffers | 125 | 0 |
+| Decoding | 165 | 60 |
+| BLAKE3 of the chunk | 150 | 70 |
+| Writes | 165 | 40 |
+| Execution, index, state root and its copy | 190 | 110 |
+| The sync machine, signatures, the allocator, wake-ups and the rest | 450 | 100 |
+| **Total** | **1,515** | **510** |
+
+No item is left that would save a tenth. Hashing takes twice as long there as in a loop, so shared cores and caches explain much of the gap.
+First touches come on top: about 550 MiB, or 2.3 s, of which 256 MiB are the chunks that a member keeps for its peers and 170 the two copies of the state.
+
+## What failed
+
+- **Verifying on the worker whenever both spare cores were busy.** On a mirror with a fifth of each core, the worker then did most of the verification, and the catch-up took 1.8 to 2.2 times the median.
+  A late advance now hands over every batch.
+- **Counting the cores when the sync task starts.** Its thread may by then be confined to one.
+- **Writing at once on slow links too,** whenever a store job was running, or had run for 150 ms. Three and one simulated overload tests failed; never doing so failed another. Those keep their delay of 100 ms.
+- **A shorter queue behind a hung disk.** It saved 15 MiB, but two tests of slow and hung disks failed.
+- **Hashing a chunk's last 16 KiB in one pass of 16 lanes,** where the `blake3` crate takes six: 35 us per chunk instead of 38.5. That is under 1% for 30 lines.
+- **jemalloc's large size classes, without its random offsets.** No gain, and 60 MiB more.
+- **Wrong guess:** that the straggler of `scenarios/herd/straggler.toml` waited only for its cores. On a shared disk it received nothing for 12 s and used 0.02 cores. The harness ran it under `SCHED_IDLE`,
+  which also selects the idle I/O class. It now keeps the normal class.
+
+## Not built
+
+| Option | Estimated gain | Why not |
+|---|---|---|
+| A record layer of our own, on rustls's `KernelConnection` | 125 ns, or 8% | Cryptographic code to maintain; see [tls-records.md](tls-records.md). |
+| ring's AES-GCM on CPUs without AVX-512 | 60 ns on each side | A second library, for a rate that only a lone catch-up on one core notices. |
+| Requests before the state is loaded | at most 0.57 s of a cold start | The machine needs the stored checkpoint, which only the replay establishes. The ramp after it is not limited by CPU time: the median machine had a core or more idle. |
+| One copy of the state during a catch-up | 0.3 s of first touches | The copy would then delay the first live checkpoints. |
+| A scrub by CRC, or at the ledger's rate instead of twice that | 5% or 4% of a live mirror | Both find damage later or less surely. |
+
+## The mapped keys
+
+A second reading of the three `unsafe` calls in `pinned_keys.rs` found no fault. rustix, memmap2 and socket2 offer no lease, and a wrapper of `mremap` would be as unsafe. Two cases escape the lease, and are now documented:
+a writer on another host of a shared file system, and one that outwaits a node paused for 45 s. That node uses wrong keys for up to a second before it stops, or gets `SIGBUS`.
