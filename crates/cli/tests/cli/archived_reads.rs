@@ -70,6 +70,36 @@ fn remove_segments(path: &Path) {
     }
 }
 
+/// Removes the one segment that holds checkpoint `number`.
+fn remove_segment(path: &Path, number: CheckpointNumber) {
+    let entries = fs::read_dir(path.join("segments/00000000")).unwrap();
+    let (matching_paths, other_paths): (Vec<_>, Vec<_>) =
+        entries.map(|entry| entry.unwrap().path()).partition(|path| {
+            let (first, last) =
+                path.file_stem().unwrap().to_str().unwrap().split_once('-').unwrap();
+            (first.parse::<u64>().unwrap()..=last.parse().unwrap()).contains(&number.0)
+        });
+    assert!(matching_paths.len() == 1 && !other_paths.is_empty(), "{matching_paths:?}");
+    fs::remove_file(&matching_paths[0]).unwrap();
+}
+
+/// Returns the status code of the first page of a history that fails, or 200 if none does.
+async fn fetch_history_status_code(processes: &NodeProcesses, account: u64, order: &str) -> u16 {
+    let route = format!("/v1/accounts/{account}/history?at_least=1&order={order}");
+    let mut page_route = route.clone();
+    loop {
+        let reply = reqwest::get(processes.urls[&MIRROR].join(&page_route).unwrap()).await.unwrap();
+        if reply.status() != 200 {
+            return reply.status().as_u16();
+        }
+        let page: Value = serde_json::from_slice(&reply.bytes().await.unwrap()).unwrap();
+        if !page["has_more"].as_bool().unwrap() {
+            return 200;
+        }
+        page_route = format!("{route}&cursor={}", page["next"].as_str().unwrap());
+    }
+}
+
 /// Adds a snapshot to the archive at `path` that has a valid certificate, in which every balance is 0.
 fn forge_snapshot(ledger: &TestLedger, path: &Path, header: CheckpointHeader) {
     let account_count = ledger.genesis.account_count;
@@ -167,8 +197,19 @@ async fn pruned_balances_and_account_histories_equal_those_of_a_mirror_with_all_
         }
     }
 
-    // A lost segment is never taken for one without entries.
+    // A lost segment is never taken for one without entries. The restart empties the mirror's caches.
+    let entries =
+        fetch_history((&processes, eras), NEW_MIRROR, AccountId(1), HistoryQuery::default()).await;
+    processes.kill_nodes(&[MIRROR]).await;
+    processes.start_nodes(&[MIRROR]);
+    wait_for_status(&processes.urls[&MIRROR], |status| status.watermark > Some(last)).await;
     processes.kill_nodes(&[AUTHORITY]).await;
+    remove_segment(&path, entries[entries.len() / 2].update.checkpoint);
+    // A page of account 99 has no entries, so it fails in the scan and not in the replay of a balance.
+    for (account, order) in [(1, "desc"), (1, "asc"), (99, "desc"), (99, "asc")] {
+        let status_code = fetch_history_status_code(&processes, account, order).await;
+        assert_eq!(status_code, 410, "account {account} in order {order}");
+    }
     remove_segments(&path);
     let url = &processes.urls[&MIRROR];
     assert_eq!(fetch_status_code(url, "/v1/accounts/99/history?at_least=1").await, Some(410));
