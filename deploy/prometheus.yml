@@ -41,6 +41,8 @@ scrape_configs:
           pulls_served_total|signed_through|suspended_leaders|unordered_bytes|updates_committed_total|\
           updates_duplicate_total|updates_rate_limited_total|updates_rejected_total);|\
           quorumsync_sync_(audits_passed_total|banned_peers|behind|bytes_per_second|bytes_served_total|\
+          checkpoint_latencies_correction_p(50|99)_ms|checkpoint_latencies_feed_p(50|99)_ms|\
+          checkpoint_latencies_manifest_p(50|99)_ms|checkpoint_latencies_store_p(50|99)_ms|refills_requested_total|\
           checkpoints_from_chunks_total|checkpoints_from_feed_total|checkpoints_from_sketch_total|\
           chunk_wire_bytes_total|\
           chunk_requests_overdue_total|chunks_repaired_total|damaged_item_count|extra_updates_in_guess_total|\

@@ -1,6 +1,6 @@
 # A striped feed
 
-Eight stripes have replaced the feed tree, which is last in commit `ba1bccce`.
+Eight stripes have replaced the feed tree, which is last in commit `ba1bccce`. [late-stripes.md](late-stripes.md) continues this entry.
 
 ## The problem
 

@@ -62,7 +62,7 @@ impl State {
     pub fn estimate_jitter(&self) -> Duration {
         let delay =
             (3 * self.peers.get_background_delay()).saturating_sub(TUNING.live_delay_target);
-        delay.min(TUNING.feed_timeout / 2)
+        delay.min(TUNING.probe_timeout / 2)
     }
 
     /// See [`PeerTable::get_round_trip`].

@@ -16,6 +16,7 @@ pub(crate) enum Timer {
     Probe,
     Subscription,
     Admission,
+    Refill,
     Reconciliation,
     Relay,
     Fetch,
@@ -28,10 +29,11 @@ pub(crate) enum Timer {
 
 impl Timer {
     /// The timers that stop when a fork halts the replica.
-    pub const OF_DOWNLOADS: [Self; 6] = [
+    pub const OF_DOWNLOADS: [Self; 7] = [
         Self::Probe,
         Self::Subscription,
         Self::Admission,
+        Self::Refill,
         Self::Reconciliation,
         Self::Fetch,
         Self::Repair,

@@ -2,7 +2,7 @@
 
 use std::{ops::RangeInclusive, time::Duration};
 
-use quorumsync_types::MAX_CHUNK_BYTES;
+use quorumsync_types::{CUT_INTERVAL, MAX_CHUNK_BYTES};
 
 #[derive(Debug)]
 pub(crate) struct Tuning {
@@ -54,31 +54,18 @@ pub(crate) struct Tuning {
     pub feed_horizon: u64,
     /// The most that a node sends to children, in percent of the feed.
     pub max_feed_load: u16,
-    /// Only a stripe that carries most of the ledger gets this deep.
-    pub max_feed_depth: u8,
-    /// The checkpoints that a parent sends beyond the last acknowledged one and two round trips.
-    pub feed_window: usize,
-    /// A stripe that is still missing this long after its certificate is fetched elsewhere.
+    /// A stripe that is this far behind the others is fetched elsewhere.
     pub stripe_deadline: Duration,
     /// Batches share a frame, and so a signature, for this long.
     pub frame_delay: Duration,
-    /// A new mirror waits up to this long for a parent in its zone, and twice as long outside its home stripe.
-    pub root_delay: Duration,
-    /// A parent is replaced after this many checkpoints in a row that its feed failed to supply.
-    pub max_feed_failures: u32,
     /// Bounds the prefetched updates, and the frames that are kept for replay.
     pub pool_bytes: RangeInclusive<u64>,
-    /// How long a lagging mirror waits for a peer, and a parent for an acknowledgement.
-    pub feed_timeout: Duration,
-    /// A transfer of fewer bytes costs less time than another exchange.
-    pub large_transfer_bytes: u64,
-    /// The rate that reconciliation timeouts assume, in bytes per second.
-    pub min_reconciliation_rate: f64,
 
     // Freshness
     /// Reads share probes at this pace, after a burst of five.
     pub probe_interval: Duration,
-    /// A probe that stays unsatisfied for this long makes the status `behind`.
+    /// A probe that stays unsatisfied for this long makes the status `behind`. So this is how long a read waits,
+    /// and the live path gives up on whatever takes longer.
     pub probe_timeout: Duration,
 
     // Store
@@ -109,6 +96,12 @@ impl Tuning {
     /// link is fast enough for the cost of each message to matter.
     pub fn derive_deep_pipeline_bytes(&self) -> u64 {
         (self.mirror_peer_count * MAX_CHUNK_BYTES) as u64
+    }
+
+    /// The checkpoints that can follow a late one before reads fail. A parent sends as many unacknowledged, and a
+    /// mirror refills as many at once.
+    pub fn derive_feed_window(&self) -> u64 {
+        self.probe_timeout.div_duration_f64(CUT_INTERVAL) as u64 - 1
     }
 
     /// One peer may queue a whole pipeline on each lane.
@@ -144,16 +137,9 @@ pub(crate) const TUNING: Tuning = Tuning {
 
     feed_horizon: 80,
     max_feed_load: 250,
-    max_feed_depth: 16,
-    feed_window: 3,
-    stripe_deadline: from_ms(600),
+    stripe_deadline: from_ms(300),
     frame_delay: from_ms(50),
-    root_delay: from_ms(400),
-    max_feed_failures: 3,
     pool_bytes: 64 << 20..=256 << 20,
-    feed_timeout: from_ms(1_000),
-    large_transfer_bytes: 1 << 20,
-    min_reconciliation_rate: 2e6,
 
     probe_interval: from_ms(50),
     probe_timeout: from_ms(1_000),

@@ -319,3 +319,19 @@ fn lost_checkpoint_of_any_size_comes_from_mirrors_before_the_next_is_due() {
         );
     }
 }
+
+#[test]
+fn commitment_of_duplicates_does_not_delay_the_sketch_of_a_small_gap() {
+    let mut cluster = Cluster::start_with_feed(18, 1);
+    let [replayed, timely, lost, mut copy] =
+        [400, 500, 10, 0].map(|count| cluster.chain.create_batch(count));
+    copy.updates.clone_from(&replayed.updates);
+    cluster.run_checkpoint(&replayed.clone(), replayed);
+    cluster.publish_batch(&timely);
+    cluster.certify_group(vec![timely, lost, copy]);
+    cluster.run_for(50 * MILLISECOND);
+    let status = cluster.get_status(MIRROR);
+    assert_eq!(status.stored_through, cluster.chain.get_header().number);
+    let counters = status.counters;
+    assert_eq!((counters.refills_requested, counters.updates_recovered_by_sketch), (0, 10));
+}

@@ -72,7 +72,7 @@ fn frame_is_replayed_once_per_peer_and_to_two_peers_at_most() {
 }
 
 #[test]
-fn parent_that_ignores_pulls_is_no_offender_but_is_soon_no_longer_asked() {
+fn parent_that_ignores_pulls_is_no_offender_and_causes_no_fallback() {
     let mut cluster = Cluster::start_with_feed(6, 1);
     cluster.stop_node(cluster.get_status(MIRROR).feed_parent.unwrap());
     cluster.run_for(200 * MILLISECOND);
@@ -84,10 +84,7 @@ fn parent_that_ignores_pulls_is_no_offender_but_is_soon_no_longer_asked() {
         cluster.certify_group(vec![timely, lost]);
         cluster.wait_until_current(MIRROR, SECOND);
         let counters = cluster.get_counters(MIRROR);
-        assert!(
-            (1..=2).contains(&counters.fallbacks_to_chunks) && counters.incidents == 0,
-            "{counters:?}"
-        );
+        assert_eq!((counters.fallbacks_to_chunks, counters.incidents), (0, 0), "{counters:?}");
         cluster.run_load(4, 10);
     }
 }

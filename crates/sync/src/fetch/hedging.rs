@@ -24,8 +24,8 @@ pub(crate) struct RetryBudget {
 impl RetryBudget {
     /// The burst is the ledger's growth during one feed timeout, which covers a change of parent.
     pub fn is_available(&self, state: &State) -> bool {
-        let burst_bytes = state.progress.get_ledger_rate() * TUNING.feed_timeout.as_secs_f64();
-        self.debt_bytes < burst_bytes.max(TUNING.large_transfer_bytes as f64)
+        let burst_bytes = state.progress.get_ledger_rate() * TUNING.probe_timeout.as_secs_f64();
+        self.debt_bytes < burst_bytes.max(super::RUN_BYTES as f64)
     }
 
     pub fn charge_bytes(&mut self, byte_count: u64) {

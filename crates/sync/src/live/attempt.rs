@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use quorumsync_iblt::{CellCount, Difference};
 use quorumsync_types::{
-    DataRequest, EraTable, InvalidData, MAX_CHUNK_BYTES, Manifest, NodeId, SyncMessage,
-    UpdateDigest, UpdatesReply, VerifiedChunk,
+    CUT_INTERVAL, DataRequest, EraTable, InvalidData, MAX_CHUNK_BYTES, Manifest, NodeId,
+    SyncMessage, UpdateDigest, UpdatesReply, VerifiedChunk,
 };
 
 use super::{FeedPool, UpdateSet, derive_sketch_key, update_set::HashedUpdate};
@@ -67,6 +67,8 @@ pub(super) struct Attempt {
     pub started_at: Duration,
     /// The peer that was asked, and the deadline of its next reply.
     pub request: Option<(NodeId, Duration)>,
+    /// The peers that were asked before it, whose replies still count.
+    pub earlier_peers: Vec<NodeId>,
     /// Whether that peer was the feed parent, and so supplied the guess too.
     pub is_with_parent: bool,
     /// The size of the difference, as the cell counts of the last sketch suggest it.
@@ -76,6 +78,7 @@ pub(super) struct Attempt {
     pub is_failure_excusable: bool,
     /// The deadline of the last outstanding reply.
     final_deadline: Duration,
+    hedge_at: Duration,
     /// Present once the summary has been applied.
     pub correction: Option<Correction>,
     /// The digests of each unanswered pull.
@@ -105,10 +108,12 @@ impl Attempt {
             summary_kind,
             started_at,
             request,
+            earlier_peers: Vec::new(),
             is_with_parent: false,
             estimated_difference_count: 0,
             is_failure_excusable: false,
             final_deadline,
+            hedge_at: Duration::ZERO,
             correction,
             pulls,
             recovered,
@@ -121,7 +126,50 @@ impl Attempt {
         let manifest = self.checkpoint.manifest();
         let certified_count = manifest.header.update_count as usize;
         estimate_pull_bytes(manifest, certified_count.saturating_sub(self.guess.update_count()))
-            > (TUNING.large_transfer_bytes as usize).max(manifest.count_chunk_bytes() / 8)
+            > MAX_CHUNK_BYTES.max(manifest.count_chunk_bytes() / 8)
+    }
+
+    /// Tells whether the outstanding request is small enough to repeat at a further peer.
+    fn may_hedge(&self) -> bool {
+        let summary_bytes = self.summary_kind.count_bytes(self.checkpoint.manifest());
+        self.earlier_peers.len() < 2
+            && if self.has_pulls() {
+                self.pulls.len() == 1
+            } else {
+                summary_bytes <= MAX_CHUNK_BYTES
+            }
+    }
+
+    /// Repeats the outstanding request at `peer`.
+    pub fn hedge_request(&mut self, state: &State, events: &mut Events, peer: NodeId) {
+        self.earlier_peers.extend(self.request.map(|(peer, _)| peer));
+        match self.has_pulls() {
+            true => self.request_updates(state, events, peer),
+            false => self.request_summary(state, events, peer),
+        }
+    }
+
+    /// Notes that `peer` has refused, while others have yet to answer.
+    pub fn record_refusal(&mut self, peer: NodeId) {
+        if self.request.is_some_and(|(asked, _)| asked == peer) {
+            self.hedge_at = Duration::ZERO;
+        }
+    }
+
+    /// A peer that was asked for a later step may still answer an earlier one.
+    pub fn is_expecting(&self, summary: Summary) -> bool {
+        self.correction.is_none()
+            && matches!(summary, Summary::DigestList(_))
+                == (self.summary_kind == SummaryKind::DigestList)
+    }
+
+    pub fn has_asked(&self, peer: NodeId) -> bool {
+        self.request.is_some_and(|(asked, _)| asked == peer) || self.earlier_peers.contains(&peer)
+    }
+
+    /// Returns when the outstanding request is repeated at a further peer, if it may be.
+    pub fn find_hedge_time(&self) -> Option<Duration> {
+        self.may_hedge().then_some(self.hedge_at).filter(|_| self.request.is_some())
     }
 
     pub fn has_pulls(&self) -> bool {
@@ -149,7 +197,7 @@ impl Attempt {
             && cell_count < CellCount::MAX
             && self.estimated_difference_count > cell_count.get()
             && SummaryKind::DigestList.estimate_saved_bytes(manifest, missing_count)
-                >= TUNING.large_transfer_bytes as usize
+                >= crate::fetch::RUN_BYTES as usize
     }
 
     pub fn request_summary(&mut self, state: &State, events: &mut Events, peer: NodeId) {
@@ -214,7 +262,6 @@ impl Attempt {
         let manifest = self.checkpoint.manifest();
         self.is_failure_excusable = false;
         match summary {
-            _ if self.correction.is_some() => None,
             Summary::Sketch(cells) if cells.len() == self.summary_kind.count_bytes(manifest) => {
                 let key = derive_sketch_key(&manifest.header);
                 let sketch = self.guess.subtract_from_sketch(key, cells).ok()?;
@@ -236,7 +283,8 @@ impl Attempt {
     }
 
     fn set_deadline(&mut self, state: &State, peer: NodeId, byte_count: usize) {
-        self.final_deadline = state.now() + compute_timeout(state, peer, byte_count);
+        self.final_deadline = state.now() + self.compute_timeout(state, peer, byte_count);
+        self.hedge_at = state.now() + (self.final_deadline - state.now()) / 2;
         self.await_next_reply(state, peer);
     }
 
@@ -246,7 +294,7 @@ impl Attempt {
         if self.has_pulls() {
             let manifest = self.checkpoint.manifest();
             let byte_count = estimate_pull_bytes(manifest, compute_pull_length(manifest));
-            timeout = timeout.min(compute_timeout(state, peer, byte_count));
+            timeout = timeout.min(self.compute_timeout(state, peer, byte_count));
         }
         self.request = Some((peer, state.now() + timeout));
     }
@@ -255,9 +303,11 @@ impl Attempt {
     pub fn is_reply_slow(&self, now: Duration) -> bool {
         now + TUNING.timeout_margin * 2 / 3 > self.final_deadline
     }
-}
 
-fn compute_timeout(state: &State, peer: NodeId, byte_count: usize) -> Duration {
-    let transfer_time = Duration::from_secs_f64(byte_count as f64 / TUNING.min_reconciliation_rate);
-    2 * (state.peers.estimate_reply_time(peer) + TUNING.timeout_margin) + transfer_time
+    /// Allows twice the time in which a link of the ledger's rate would carry `byte_count` bytes.
+    fn compute_timeout(&self, state: &State, peer: NodeId, byte_count: usize) -> Duration {
+        let share = byte_count as f64 / self.checkpoint.manifest().count_chunk_bytes() as f64;
+        let reply_time = state.peers.estimate_reply_time(peer) + state.estimate_jitter() / 2;
+        2 * (reply_time + TUNING.timeout_margin + CUT_INTERVAL.mul_f64(share.min(1.0)))
+    }
 }

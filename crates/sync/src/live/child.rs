@@ -121,7 +121,8 @@ impl Child {
     pub fn has_open_window(&self) -> bool {
         let round_trip = self.min_latency.unwrap_or_default();
         self.markers.len()
-            < TUNING.feed_window + (2 * round_trip).div_duration_f64(CUT_INTERVAL) as usize
+            < TUNING.derive_feed_window() as usize
+                + (2 * round_trip).div_duration_f64(CUT_INTERVAL) as usize
     }
 
     /// Returns `None` unless `nonce` is that of a marker, and otherwise the frames before it, if any.

@@ -16,7 +16,7 @@ use quorumsync_types::{
 };
 
 use super::pool::compute_pool_capacity;
-use crate::{state::State, tuning::TUNING};
+use crate::{fetch::RUN_BYTES, state::State, tuning::TUNING};
 
 #[derive(Debug)]
 pub(super) enum Frame {
@@ -162,28 +162,40 @@ impl FeedLog {
         }
     }
 
-    /// Returns the frames that hold `commitments`, until they reach the size of a chunk.
+    /// Returns frames that hold `commitments`. An authority signs one frame for each stripe with exactly those
+    /// batches, until they reach the size of a chunk. A mirror has only whole frames, and returns up to a run.
     pub fn find_frames(
         &mut self,
         state: &State,
         commitments: &[CommitmentDigest],
     ) -> Vec<Arc<Signed<FeedFrame>>> {
         let (mut frames, mut byte_count) = (Vec::new(), 0);
+        let max_bytes = if state.is_authority() { MAX_CHUNK_BYTES } else { RUN_BYTES as usize };
         for log in &mut self.stripes {
             let mut missing = BTreeSet::from_iter(
                 commitments.iter().filter(|digest| log.commitments.contains(digest)),
             );
+            let mut own_frame = FeedFrame::default();
             for entry in log.entries.iter_mut().rev() {
-                let missing_count = missing.len();
-                if missing_count == 0 || byte_count >= MAX_CHUNK_BYTES {
+                if missing.is_empty() || byte_count >= max_bytes {
                     break;
-                } else if let Record::Frame(frame, _) = &mut entry.record {
-                    frame.list_commitments().for_each(|digest| _ = missing.remove(&digest));
-                    if missing.len() < missing_count {
-                        byte_count += frame.count_bytes(state);
-                        frames.extend(frame.sign(state));
-                    }
                 }
+                let Record::Frame(frame, _) = &mut entry.record else { continue };
+                let batches = frame.get_body().batches.iter();
+                let batches = Vec::from_iter(batches.filter(|it| missing.remove(&it.commitment)));
+                if state.is_authority() {
+                    for batch in batches {
+                        byte_count += state.config.update_padding.measure_batch(batch)
+                            + batch.count_omitted_bytes();
+                        own_frame.batches.push(batch.clone());
+                    }
+                } else if !batches.is_empty() {
+                    byte_count += frame.count_bytes(state);
+                    frames.extend(frame.sign(state));
+                }
+            }
+            if !own_frame.batches.is_empty() {
+                frames.extend(Frame::Unsigned(own_frame).sign(state));
             }
         }
         frames
@@ -203,7 +215,7 @@ impl FeedLog {
 
     /// Drops the oldest entries beyond the pool's capacity, and those beyond the feed's horizon.
     pub fn evict_entries(&mut self, state: &State) {
-        let capacity = compute_pool_capacity(&state.config);
+        let capacity = compute_pool_capacity(state);
         let retention = CUT_INTERVAL * TUNING.feed_horizon as u32;
         loop {
             let fronts = (self.stripes.iter())

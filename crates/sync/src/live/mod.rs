@@ -7,19 +7,19 @@
 //! | `subscription`, `search`, `score` | a mirror's parent in one stripe, and its replacement |
 //! | `log` | the recent frames of each stripe, which every child reads at its own cursor |
 //! | `relay`, `child` | which children a node takes, and their flow control |
-//! | `refill`, `trial`, `link_use` | fetch the frames that a stripe has not delivered, if that helps |
+//! | `refill`, `trial`, `burst` | fetch the frames that a stripe has not delivered, if that helps |
 //! | `latencies` | measures what checkpoints wait for |
 //! | `framer` | the frames that a root signs |
 //! | `shares` | each stripe's part of the ledger's bytes |
 //! | `pool`, `late`, `reconciler`, `attempt` | turn the batches of a cut into its checkpoint |
 
 mod attempt;
+mod burst;
 mod child;
 mod feed;
 mod framer;
 mod late;
 mod latencies;
-mod link_use;
 mod log;
 mod pool;
 mod reconciler;

@@ -8,7 +8,7 @@ use std::{
 use quorumsync_types::{CUT_INTERVAL, CommitmentDigest, Cut, CutEntry, FeedBatch, UpdateDigest};
 
 use super::{UpdateSet, update_set::HashedUpdate};
-use crate::{SyncConfig, UpdatePadding, tuning::TUNING};
+use crate::{UpdatePadding, state::State, tuning::TUNING};
 
 #[derive(Debug)]
 struct PooledBatch {
@@ -17,11 +17,15 @@ struct PooledBatch {
     received_at: Duration,
 }
 
-/// Returns the bytes that the pool holds: two of the largest cuts, within limits.
-pub(super) fn compute_pool_capacity(config: &SyncConfig) -> usize {
-    let cut_bytes = config.eras.get_current().parameters.stream_byte_rate
-        * config.eras.get_committee().size() as u64;
-    (2 * cut_bytes).clamp(*TUNING.pool_bytes.start(), *TUNING.pool_bytes.end()) as usize
+/// Returns the bytes that the pool holds: two of the largest cuts or the ledger's growth during the largest
+/// deficit, within limits.
+pub(super) fn compute_pool_capacity(state: &State) -> usize {
+    let eras = &state.config.eras;
+    let cut_bytes =
+        eras.get_current().parameters.stream_byte_rate * eras.get_committee().size() as u64;
+    let deficit_bytes = state.progress.get_ledger_rate() * (4 * TUNING.probe_timeout).as_secs_f64();
+    let byte_count = (2 * cut_bytes).max(deficit_bytes as u64);
+    byte_count.clamp(*TUNING.pool_bytes.start(), *TUNING.pool_bytes.end()) as usize
 }
 
 #[derive(Debug, Default)]
@@ -35,17 +39,17 @@ pub(crate) struct FeedPool {
 }
 
 impl FeedPool {
-    pub fn new(config: &SyncConfig) -> Self {
+    pub fn new(state: &State) -> Self {
         Self {
-            capacity: compute_pool_capacity(config),
-            update_padding: config.update_padding,
+            capacity: compute_pool_capacity(state),
+            update_padding: state.config.update_padding,
             ..Self::default()
         }
     }
 
-    /// Adopts the capacity of the current era.
-    pub fn update_capacity(&mut self, config: &SyncConfig) {
-        self.capacity = compute_pool_capacity(config);
+    /// Adopts the capacity for the current era and the ledger's rate.
+    pub fn update_capacity(&mut self, state: &State) {
+        self.capacity = compute_pool_capacity(state);
     }
 
     pub fn add_batch(&mut self, batch: &FeedBatch, digests: Vec<UpdateDigest>, now: Duration) {
@@ -86,7 +90,7 @@ impl FeedPool {
     }
 
     /// Tells whether further batches are about to evict the oldest.
-    pub(super) fn is_full(&self) -> bool {
+    pub fn is_full(&self) -> bool {
         self.byte_count > self.capacity / 8 * 7
     }
 

@@ -1,7 +1,7 @@
 //! Turns a guess into a checkpoint's payload: one sketch, one round of pulls, one root check.
 //!
-//! Each step is tried once, except that a digest list may follow the feed parent's undersized sketch.
-//! On any other failure the checkpoint goes to the range path.
+//! A small request that is late is repeated at further peers, and a digest list may follow the feed parent's
+//! undersized sketch. On any other failure the checkpoint goes to the range path.
 //!
 //! A failure does not show whether the guess or the summary was wrong. The parent supplies both, so its
 //! failures count against its feed. Asking other peers instead would repeat them, over new connections.
@@ -68,6 +68,11 @@ impl Reconciler {
         !self.attempts.is_empty()
     }
 
+    /// Tells whether an attempt may need other peers than the parent.
+    pub fn is_slow(&self, now: Duration) -> bool {
+        self.attempts.values().any(|attempt| attempt.started_at + TUNING.timeout_margin <= now)
+    }
+
     /// Ends the attempt at `checkpoint` without a [`Resolution`]. Returns whether there was one.
     pub fn cancel_attempt(&mut self, checkpoint: CheckpointNumber) -> bool {
         self.attempts.remove(&checkpoint).is_some()
@@ -112,6 +117,14 @@ impl Reconciler {
         let previous_parent = mem::replace(&mut self.feed_parent, feed_parent);
         let has_parent_changed = previous_parent != feed_parent;
         let discards_guesses = has_parent_changed && mem::take(&mut self.is_feed_suspect);
+        for (&number, attempt) in self.attempts.iter_mut().filter(|_| !self.is_feed_suspect) {
+            if attempt.find_hedge_time().is_some_and(|time| time <= now)
+                && let Some(peer) = choose_peer(state, (number, attempt), feed_parent, false)
+            {
+                events.changes.extend(attempt.request.map(|(peer, _)| Event::Timeout(peer)));
+                attempt.hedge_request(state, events, peer);
+            }
+        }
         let expired = self.attempts.extract_if(.., |&number, attempt| match attempt.request {
             // A parent is replaced because it fails or is slow.
             Some((peer, deadline)) => {
@@ -133,13 +146,8 @@ impl Reconciler {
         }
         let oversized = self.attempts.extract_if(.., |&checkpoint, attempt| {
             if attempt.request.is_none()
-                && let Some(peer) = choose_peer(
-                    state,
-                    checkpoint,
-                    attempt.started_at,
-                    feed_parent,
-                    self.is_feed_suspect,
-                )
+                && let Some(peer) =
+                    choose_peer(state, (checkpoint, attempt), feed_parent, self.is_feed_suspect)
             {
                 attempt.is_with_parent = Some(peer) == feed_parent;
                 // A root has few children, so their pulls cannot pile up at one server.
@@ -157,12 +165,9 @@ impl Reconciler {
     }
 
     pub fn find_deadline(&self, now: Duration) -> Option<Duration> {
-        let deadlines = self.attempts.values().map(|attempt| {
-            Some(
-                attempt
-                    .request
-                    .map_or(attempt.started_at + TUNING.timeout_margin, |(_, time)| time),
-            )
+        let deadlines = self.attempts.values().flat_map(|attempt| {
+            let any_peer_at = attempt.started_at + TUNING.timeout_margin;
+            [Some(any_peer_at), attempt.find_hedge_time(), attempt.request.map(|(_, time)| time)]
         });
         find_next_deadline(now, deadlines)
     }
@@ -194,7 +199,11 @@ impl Reconciler {
         checkpoint: CheckpointNumber,
         summary: Summary,
     ) -> bool {
-        let Some(mut attempt) = self.take_attempt(peer, checkpoint) else { return false };
+        let is_expected = self.attempts.get(&checkpoint).is_some_and(|it| it.is_expecting(summary));
+        let attempt = is_expected.then(|| self.take_attempt(peer, checkpoint)).flatten();
+        let Some(mut attempt) = attempt else { return false };
+        attempt.is_with_parent = Some(peer) == self.feed_parent;
+        attempt.earlier_peers.clear();
         if attempt.is_reply_slow(state.now()) {
             events.emit(Event::Timeout(peer));
         }
@@ -255,12 +264,18 @@ impl Reconciler {
         peer: NodeId,
         checkpoint: CheckpointNumber,
     ) -> bool {
-        let attempt = self.take_attempt(peer, checkpoint);
-        attempt.map(|attempt| self.abandon_attempt(events, attempt)).is_some()
+        let Some(mut attempt) = self.take_attempt(peer, checkpoint) else { return false };
+        if attempt.earlier_peers.is_empty() {
+            self.abandon_attempt(events, attempt);
+        } else {
+            attempt.record_refusal(peer);
+            self.attempts.insert(checkpoint, attempt);
+        }
+        true
     }
 
     fn take_attempt(&mut self, peer: NodeId, checkpoint: CheckpointNumber) -> Option<Attempt> {
-        self.attempts.get(&checkpoint)?.request.filter(|&(asked, _)| asked == peer)?;
+        self.attempts.get(&checkpoint).filter(|attempt| attempt.has_asked(peer))?;
         self.attempts.remove(&checkpoint)
     }
 
@@ -358,17 +373,17 @@ fn is_preferred_parent(state: &State, parent: NodeId) -> bool {
 /// Picks a peer that has stored `checkpoint`: the feed parent, else a mirror in the zone, else any.
 fn choose_peer(
     state: &State,
-    checkpoint: CheckpointNumber,
-    waiting_since: Duration,
+    (checkpoint, attempt): (CheckpointNumber, &Attempt),
     feed_parent: Option<NodeId>,
     is_feed_suspect: bool,
 ) -> Option<NodeId> {
     let now = state.now();
-    let allows_any = waiting_since + TUNING.timeout_margin <= now;
+    let allows_any = attempt.started_at + TUNING.timeout_margin <= now;
     let candidates = state.list_usable_peers().filter(|peer| {
         let is_parent = Some(peer.id) == feed_parent;
         let is_preferred = (is_parent || peer.is_zone_mirror()) && is_reliable(peer, now);
         peer.stored_through >= checkpoint
+            && !attempt.has_asked(peer.id)
             && if is_feed_suspect { is_parent } else { allows_any || is_preferred }
     });
     let peer = candidates.min_by_key(|peer| {

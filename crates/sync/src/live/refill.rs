@@ -1,89 +1,107 @@
-//! Fetches the frames that a stripe has not delivered, from the logs of other nodes.
+//! Fetches the batches that a stripe has not delivered, from the logs of other nodes.
 //!
 //! That needs no slot and changes no subscription. The frames go on to this mirror's children, and its
 //! parent is told to leave them out.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use quorumsync_types::{
-    CheckpointNumber, CommitmentDigest, CutEntry, DataRequest, MAX_CHUNK_BYTES, Manifest, NodeId,
-    Stripe, SyncMessage,
+    CUT_INTERVAL, CheckpointNumber, CommitmentDigest, CutEntry, DataRequest, MAX_CHUNK_BYTES,
+    Manifest, NodeId, Stripe, SyncMessage,
 };
 
-use super::{FeedPool, shares::FULL_LOAD};
+use super::shares::FULL_LOAD;
 use crate::{
     events::{Event, Events},
     peers::Peer,
-    progress::is_recent,
     state::State,
     tuning::TUNING,
 };
 
-/// One stripe of one checkpoint.
-pub(super) type Part = (CheckpointNumber, Stripe);
-
-/// The batches of one checkpoint that are to be requested.
-pub(super) type Demand<'a> = (&'a Manifest, Vec<&'a CutEntry>);
-
+/// The requests for one batch.
 #[derive(Debug, Default)]
-struct Attempts {
-    /// The peers that were asked and have not delivered.
-    peers: BTreeSet<NodeId>,
-    /// The authorities among them that have refused.
-    refusal_count: usize,
-    /// Whether an earlier request has brought batches.
-    is_delivered: bool,
-    /// When the last of them is overdue.
-    overdue_at: Duration,
+pub(super) struct Attempts {
+    peers: Vec<NodeId>,
+    /// When the last request is overdue; zero once it is answered.
+    pub overdue_at: Duration,
+    /// The authorities that have answered without the batch.
+    pub refusal_count: usize,
+    pub is_delivered: bool,
+}
+
+impl Attempts {
+    /// Tells whether `peer` may be asked, if at most `max_count` mirrors and as many authorities are.
+    fn allows_peer(&self, peer: NodeId, max_count: usize) -> bool {
+        let asked = self.peers.iter().filter(|other| other.is_authority() == peer.is_authority());
+        !self.peers.contains(&peer) && asked.count() < max_count
+    }
 }
 
 #[derive(Debug)]
 pub(super) struct Request {
     checkpoint: CheckpointNumber,
-    stripes: BTreeSet<Stripe>,
     pub commitments: Vec<CommitmentDigest>,
     sent_at: Duration,
     is_withdrawn: bool,
 }
 
 impl Request {
-    fn list_parts(&self) -> impl Iterator<Item = Part> {
-        self.stripes.iter().map(|&stripe| (self.checkpoint, stripe))
-    }
-
     fn to_data_request(&self) -> DataRequest {
         DataRequest::Frames { checkpoint: self.checkpoint, commitments: self.commitments.clone() }
     }
+}
+
+/// Absent batches of one checkpoint.
+pub(super) struct Demand<'a> {
+    pub manifest: &'a Manifest,
+    pub entries: Vec<&'a CutEntry>,
+    /// How many mirrors, and how many authorities, are asked for each in turn.
+    pub max_attempts: usize,
+    /// What a request may take beyond its round trips and its transfer.
+    pub timeout: Duration,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Refills {
     /// At most one for each peer.
     requests: BTreeMap<NodeId, Request>,
-    attempts: BTreeMap<Part, Attempts>,
-    /// The time that each authority took for its last reply.
-    latencies: BTreeMap<NodeId, Duration>,
-    /// The recent checkpoints that had all of their batches after a refill.
-    pub completed: BTreeSet<CheckpointNumber>,
-    /// Until then chunks replace refills at the deficit's cap.
-    pub distrusted_until: Duration,
+    attempts: BTreeMap<(CheckpointNumber, CommitmentDigest), Attempts>,
 }
 
 impl Refills {
-    /// Forgets a checkpoint that has stopped waiting, and the requests that have expired.
-    pub fn close_checkpoint(&mut self, pool: &FeedPool, manifest: &Manifest, now: Duration) {
-        let number = manifest.header.number;
-        self.completed.retain(|&completed| is_recent(completed, number));
-        if Stripe::list_all().any(|stripe| self.was_delivered((number, stripe)))
-            && manifest.cut.entries.iter().all(|entry| pool.find_batch(entry.digest).is_some())
-        {
-            self.completed.insert(number);
-        }
-        self.attempts.retain(|part, _| part.0 > number);
-        self.requests.retain(|_, request| now < request.sent_at + TUNING.request_expiry);
+    pub fn get_attempts(&self, number: CheckpointNumber, entry: &CutEntry) -> Option<&Attempts> {
+        self.attempts.get(&(number, entry.digest))
+    }
+
+    /// Tells whether a refill has delivered a batch of `stripe` for `manifest`.
+    pub fn has_delivered(&self, manifest: &Manifest, stripe: Stripe) -> bool {
+        manifest.cut.entries.iter().any(|entry| {
+            Stripe::from_owner(entry.owner) == stripe
+                && (self.get_attempts(manifest.header.number, entry))
+                    .is_some_and(|attempts| attempts.is_delivered)
+        })
+    }
+
+    pub fn has_idle_member(&self, state: &State) -> bool {
+        (state.list_usable_peers())
+            .any(|peer| state.is_member(peer.id) && !self.requests.contains_key(&peer.id))
+    }
+
+    /// Forgets the checkpoints through `number`, and the requests that have expired.
+    pub fn close_checkpoint(
+        &mut self,
+        events: &mut Events,
+        number: CheckpointNumber,
+        now: Duration,
+    ) {
+        self.attempts.retain(|key, _| key.0 > number);
+        self.requests.retain(|&peer, request| {
+            let has_expired = request.sent_at + TUNING.request_expiry <= now;
+            if has_expired {
+                events.emit(Event::Timeout(peer));
+            }
+            !has_expired
+        });
     }
 
     /// Withdraws the requests that are not needed. One that is still queued is answered with `Busy`.
@@ -101,187 +119,129 @@ impl Refills {
     }
 
     /// Returns the request to `peer`, if it is for checkpoint `number`.
-    pub fn take_request(
-        &mut self,
-        peer: NodeId,
-        number: CheckpointNumber,
-        now: Duration,
-    ) -> Option<Request> {
+    pub fn take_request(&mut self, peer: NodeId, number: CheckpointNumber) -> Option<Request> {
         self.requests.get(&peer).filter(|request| request.checkpoint == number)?;
-        let request = self.requests.remove(&peer)?;
-        if peer.is_authority() {
-            self.latencies.insert(peer, now - request.sent_at);
-        }
-        Some(request)
+        self.requests.remove(&peer)
     }
 
-    /// A reply has a limited size, so after a delivery the same peer may be asked for the rest.
-    pub fn record_reply(&mut self, peer: NodeId, request: &Request, is_delivered: bool) {
-        for part in request.list_parts() {
-            if is_delivered {
-                self.attempts.insert(part, Attempts { is_delivered, ..Attempts::default() });
-            } else if let Some(attempts) = self.attempts.get_mut(&part) {
-                attempts.refusal_count += usize::from(peer.is_authority());
+    /// Takes the outcome of `request`. A reply that `is_truncated` has reached its size limit, so `peer` may be
+    /// asked for the rest.
+    pub fn record_reply(
+        &mut self,
+        (peer, request): (NodeId, &Request),
+        is_delivered: impl Fn(&CommitmentDigest) -> bool,
+        is_truncated: bool,
+    ) {
+        for digest in &request.commitments {
+            let Some(attempts) = self.attempts.get_mut(&(request.checkpoint, *digest)) else {
+                continue;
+            };
+            if attempts.peers.last() == Some(&peer) {
                 attempts.overdue_at = Duration::ZERO;
+            }
+            if is_delivered(digest) {
+                attempts.is_delivered = true;
+            } else if is_truncated {
+                attempts.peers.retain(|&other| other != peer);
+            } else {
+                attempts.refusal_count += usize::from(peer.is_authority());
             }
         }
     }
 
-    pub fn was_delivered(&self, part: Part) -> bool {
-        self.attempts.get(&part).is_some_and(|attempts| attempts.is_delivered)
-    }
-
-    /// Returns whether `peer` had a request. Its parts may be requested from it again.
+    /// Returns whether `peer` had a request. If that was withdrawn, `peer` may be asked again.
     pub fn cancel_request(&mut self, peer: NodeId) -> bool {
         let Some(request) = self.requests.remove(&peer) else { return false };
-        for part in request.list_parts() {
-            if let Some(attempts) = self.attempts.get_mut(&part) {
-                attempts.overdue_at = Duration::ZERO;
-                attempts.peers.retain(|&other| other != peer || !request.is_withdrawn);
-            }
-        }
+        self.record_reply((peer, &request), |_| false, request.is_withdrawn);
         true
     }
 
-    pub fn is_requested(&self, part: Part) -> bool {
-        self.attempts.contains_key(&part)
-    }
-
-    /// Counts the authorities that have refused `part`.
-    pub fn count_refusals(&self, part: Part) -> usize {
-        self.attempts.get(&part).map_or(0, |attempts| attempts.refusal_count)
-    }
-
-    /// Asks a mirror other than `parent` for a stripe of `manifest`, and then an authority. Returns when the
-    /// last request is overdue, or `None` once both have failed.
-    pub fn request_in_turn(
+    /// Requests each batch of `demand` that has no timely request, from the best idle peer that `is_source`
+    /// accepts. Returns the requested bytes.
+    pub fn request_batches(
         &mut self,
         state: &State,
         events: &mut Events,
-        (pool, manifest, stripe): (&FeedPool, &Manifest, Stripe),
-        (parent, allows_authority): (Option<NodeId>, bool),
-    ) -> Option<Duration> {
+        Demand { manifest, mut entries, max_attempts, timeout }: Demand,
+        is_source: impl Fn(&Peer) -> bool,
+    ) -> usize {
         let (now, number) = (state.now(), manifest.header.number);
-        let attempts = self.attempts.entry((number, stripe)).or_default();
-        if now < attempts.overdue_at {
-            return Some(attempts.overdue_at);
-        }
-        for &peer in attempts
-            .peers
-            .iter()
-            .filter(|peer| !attempts.overdue_at.is_zero() && self.requests.contains_key(peer))
-        {
-            events.emit(Event::Timeout(peer));
-        }
-        attempts.overdue_at = Duration::ZERO;
-        if attempts.peers.iter().any(|peer| peer.is_authority()) {
-            return None;
-        }
-        let has_part = |peer: &Peer| {
-            let position = peer.feed_offer.as_ref().and_then(|offer| offer.find_position(stripe));
-            match peer.id.is_authority() {
-                true => allows_authority && position.is_some(),
-                false => {
-                    attempts.peers.is_empty()
-                        && peer.is_in_zone
-                        && position.is_some_and(|position| {
-                            position.start < number && number <= position.end
-                        })
-                }
-            }
-        };
-        let candidates = (state.list_usable_peers()).filter(|peer| {
-            has_part(peer) && Some(peer.id) != parent && !self.requests.contains_key(&peer.id)
+        entries.retain(|entry| {
+            self.get_attempts(number, entry).is_none_or(|attempts| attempts.overdue_at <= now)
         });
-        let peer = candidates.min_by_key(|peer| {
+        let peers = state.list_usable_peers().filter(|peer| {
+            !entries.is_empty() && !self.requests.contains_key(&peer.id) && is_source(peer)
+        });
+        let mut peers = Vec::from_iter(peers);
+        peers.sort_by_cached_key(|peer| {
             let is_full = (peer.feed_offer.as_ref())
                 .is_none_or(|offer| offer.max_load.saturating_sub(offer.loads[0]) < FULL_LOAD / 2);
             (
                 peer.id.is_authority(),
+                !peer.is_in_zone,
                 is_full,
                 peer.count_failures(now),
-                !peer.is_in_zone,
                 peer.tiebreaker,
             )
-        })?;
-        let entries = pool.list_absent(&manifest.cut);
-        let entries = entries.filter(|entry| Stripe::from_owner(entry.owner) == stripe);
-        Some(self.send_request(state, events, peer.id, (manifest, entries.collect())))
-    }
-
-    /// Gives each idle authority the oldest of the absent batches that `list_demands` returns. A batch is
-    /// requested again if it has taken much longer than that authority's last reply.
-    pub fn request_from_authorities<'a>(
-        &mut self,
-        state: &State,
-        events: &mut Events,
-        list_demands: impl Fn() -> Vec<Demand<'a>>,
-    ) {
-        let now = state.now();
-        let idle = state
-            .list_usable_peers()
-            .filter(|peer| state.is_member(peer.id) && !self.requests.contains_key(&peer.id));
-        let mut idle = Vec::from_iter(idle);
-        idle.sort_by_key(|peer| (peer.count_failures(now), !peer.is_in_zone, peer.tiebreaker));
-        let demands = if idle.is_empty() { Vec::new() } else { list_demands() };
-        for peer in idle {
-            let timeout = self.latencies.get(&peer.id).map_or(TUNING.feed_timeout, |&latency| {
-                TUNING.tolerance_factor * latency + TUNING.timeout_margin
-            });
-            let timely = self.requests.values().filter(|request| now < request.sent_at + timeout);
-            let requested = BTreeSet::from_iter(timely.flat_map(|request| &request.commitments));
-            let demand = demands.iter().find_map(|&(manifest, ref entries)| {
-                let is_available = |entry: &&CutEntry| {
-                    let part = (manifest.header.number, Stripe::from_owner(entry.owner));
-                    !requested.contains(&entry.digest)
-                        && self
-                            .attempts
-                            .get(&part)
-                            .is_none_or(|attempts| !attempts.peers.contains(&peer.id))
-                };
-                let entries = Vec::from_iter(entries.iter().copied().filter(is_available));
-                (!entries.is_empty()).then_some((manifest, entries))
-            });
-            if let Some(demand) = demand {
-                self.send_request(state, events, peer.id, demand);
-            }
-        }
-    }
-
-    /// Requests the first of `entries`, up to the size of a chunk. Returns when that is overdue.
-    fn send_request(
-        &mut self,
-        state: &State,
-        events: &mut Events,
-        peer: NodeId,
-        (manifest, mut entries): Demand,
-    ) -> Duration {
+        });
         let update_bytes =
             manifest.count_chunk_bytes() / manifest.header.update_count.max(1) as usize;
-        let mut byte_count = 0;
-        let fitting = entries.iter().take(DataRequest::MAX_REFILLED_BATCHES).take_while(|entry| {
-            byte_count += entry.update_count as usize * update_bytes;
-            byte_count <= MAX_CHUNK_BYTES
-        });
-        entries.truncate(fitting.count().max(1));
-        let request = Request {
-            checkpoint: manifest.header.number,
-            stripes: entries.iter().map(|entry| Stripe::from_owner(entry.owner)).collect(),
-            commitments: entries.iter().map(|entry| entry.digest).collect(),
-            sent_at: state.now(),
-            is_withdrawn: false,
-        };
-        // The live lane may need its handshakes first.
-        let path_time = 4 * state.peers.estimate_reply_time(peer) + state.estimate_jitter();
-        let overdue_at = state.now() + TUNING.timeout_margin + path_time;
-        for part in request.list_parts() {
-            let attempts = self.attempts.entry(part).or_default();
-            attempts.peers.insert(peer);
+        let mut total_bytes = 0;
+        for peer in peers {
+            // A mirror replies with whole frames, so requests to several would overlap.
+            let max_bytes = if peer.id.is_authority() { MAX_CHUNK_BYTES } else { usize::MAX };
+            let mut byte_count = 0;
+            let taken = entries.extract_if(.., |entry| {
+                let entry_bytes = entry.update_count as usize * update_bytes;
+                let is_taken = (byte_count == 0 || byte_count + entry_bytes <= max_bytes)
+                    && (self.get_attempts(number, entry))
+                        .is_none_or(|attempts| attempts.allows_peer(peer.id, max_attempts));
+                byte_count += entry_bytes * usize::from(is_taken);
+                is_taken
+            });
+            let commitments = Vec::from_iter(
+                taken.take(DataRequest::MAX_REFILLED_BATCHES).map(|entry| entry.digest),
+            );
+            if commitments.is_empty() {
+                continue;
+            }
+            let share = byte_count as f64 / manifest.count_chunk_bytes() as f64;
+            // The live lane may need its handshakes first.
+            let overdue_at = now
+                + timeout
+                + 4 * state.peers.estimate_reply_time(peer.id)
+                + state.estimate_jitter()
+                + CUT_INTERVAL.mul_f64(share.min(1.0));
+            let request =
+                Request { checkpoint: number, commitments, sent_at: now, is_withdrawn: false };
+            self.send_request(events, peer.id, request, overdue_at);
+            total_bytes += byte_count;
+        }
+        total_bytes
+    }
+
+    fn send_request(
+        &mut self,
+        events: &mut Events,
+        peer: NodeId,
+        request: Request,
+        overdue_at: Duration,
+    ) {
+        let mut late_peer = None;
+        for &digest in &request.commitments {
+            let attempts = self.attempts.entry((request.checkpoint, digest)).or_default();
+            late_peer = late_peer.or(attempts
+                .peers
+                .last()
+                .copied()
+                .filter(|_| !attempts.overdue_at.is_zero()));
+            attempts.peers.push(peer);
             attempts.overdue_at = overdue_at;
         }
+        events.counters.refills_requested += 1;
+        events.changes.extend(late_peer.map(Event::Timeout));
         events.send_message(peer, SyncMessage::Request(request.to_data_request()));
         events.counters.refills_requested += 1;
         self.requests.insert(peer, request);
-        overdue_at
     }
 }

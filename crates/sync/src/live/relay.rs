@@ -69,7 +69,8 @@ impl Relay {
 
     /// Lists the children of all stripes. With `is_active`, only those that acknowledge their markers.
     pub fn collect_children(&self, now: Duration, is_active: bool) -> BTreeSet<NodeId> {
-        let is_included = |child: &Child| !is_active || !child.is_stalled(now, TUNING.feed_timeout);
+        let is_included =
+            |child: &Child| !is_active || !child.is_stalled(now, TUNING.probe_timeout);
         self.children.iter().filter(|(_, child)| is_included(child)).map(|(key, _)| key.1).collect()
     }
 
@@ -244,13 +245,13 @@ impl Relay {
 
     /// Adapts the maximum load. While most children are late, the rate of their acknowledgements is that of
     /// the uplink. Delay alone shows nothing, since every burst and every replay causes some.
-    /// `is_timely` tells whether this node's own feed is, and has its usual rate.
+    /// `pace` is the rate of this node's own feed, as a multiple of the ledger's.
     pub fn review_load(
         &mut self,
         state: &State,
         events: &mut Events,
         shares: &StripeShares,
-        is_timely: bool,
+        pace: f64,
     ) {
         let (now, load) = (state.now(), self.measure_load(shares));
         if now < self.next_review_at {
@@ -274,12 +275,16 @@ impl Relay {
                 self.max_load.max(usable_load).max(trial_load).min(TUNING.max_feed_load);
             return;
         }
-        // If every node gave up its part in a general overload, children would find no parent at all.
-        let is_thin = is_timely && !state.is_authority() && uplink_load < load.min(FULL_LOAD);
-        let min_load = if is_thin { 0 } else { compute_capacity(state, shares) + SPARE_LOAD };
+        // In a general overload this node's own feed is as slow, and children would find no other parent.
+        let is_own_limit =
+            !state.is_authority() && !state.progress.is_lagging() && pace <= TUNING.required_pace;
+        let demand = f64::from(load.min(FULL_LOAD)) * pace.min(1.0);
+        let is_thin = is_own_limit && f64::from(uplink_load) * TUNING.required_pace < demand;
+        let usual_load = (compute_capacity(state, shares) + SPARE_LOAD).min(self.max_load);
+        let min_load = if is_thin { 0 } else { usual_load };
         (self.max_load, self.congested_at) =
             (usable_load.clamp(min_load, TUNING.max_feed_load), Some(now));
-        self.capacity = self.max_load;
+        self.capacity = if is_own_limit { self.max_load.min(usable_load) } else { self.max_load };
         tracing::debug!(load, uplink_load, "most feed children are late");
         if load > uplink_load || state.is_authority() {
             self.shed_children(state, events, shares);
@@ -318,7 +323,7 @@ impl Relay {
             let is_replaceable = !is_active
                 || other_class < class && !is_frozen(state)
                 || request.max_load.is_none() && other_priority < priority;
-            if load > max_load && is_replaceable {
+            if load > max_load && is_replaceable && request.may_replace {
                 load -= shares.get(key.0);
                 replaced.push(key);
             }
@@ -355,7 +360,7 @@ fn compute_priority(child: &Child, state: &State) -> u16 {
     let timeout = if is_frozen(state) || state.is_authority() {
         TUNING.request_expiry
     } else {
-        TUNING.feed_timeout
+        TUNING.probe_timeout
     };
     if child.is_stalled(state.now(), timeout) { 0 } else { child.priority.max(1) }
 }

@@ -1,5 +1,7 @@
 //! Judges a parent by the checkpoints that its stripe failed to supply.
 
+use std::time::Duration;
+
 use quorumsync_types::{CheckpointNumber, Cut, FeedBatch, Manifest, Stripe};
 
 use super::FeedPool;
@@ -13,13 +15,16 @@ pub(super) struct Supply {
     pub received_count: usize,
     /// Whether the batch of one of those commitments is absent.
     pub lacks_batch: bool,
+    /// When the last of the others arrived.
+    pub arrived_at: Duration,
 }
 
 impl Supply {
     pub fn measure(pool: &FeedPool, cut: &Cut, stripe: Stripe) -> Self {
         let mut supply = Self::default();
         for entry in cut.entries.iter().filter(|entry| Stripe::from_owner(entry.owner) == stripe) {
-            let received_count = pool.find_batch(entry.digest).map(|(count, _)| count);
+            let (received_count, arrived_at) = pool.find_batch(entry.digest).unzip();
+            supply.arrived_at = supply.arrived_at.max(arrived_at.unwrap_or_default());
             supply.listed_count += entry.update_count as usize;
             supply.received_count += received_count.unwrap_or_default();
             supply.lacks_batch |= received_count.is_none() && entry.update_count > 0;
@@ -34,21 +39,46 @@ impl Supply {
     }
 }
 
+/// Tells whether a guess of `received_count` updates lacks more than duplicates in the commitments explain.
+pub(super) fn is_gap_large(manifest: &Manifest, received_count: usize) -> bool {
+    32 * received_count < 31 * manifest.header.update_count as usize
+}
+
+/// Returns the time against which the stripes of a checkpoint are judged: when half of its updates had arrived,
+/// but from its verification at `verified_at` until one `stripe_deadline` later.
+pub(super) fn find_due_time(
+    pool: &FeedPool,
+    (manifest, verified_at): (&Manifest, Duration),
+) -> Duration {
+    let batches = manifest.cut.entries.iter().filter_map(|entry| pool.find_batch(entry.digest));
+    let mut batches = Vec::from_iter(batches);
+    batches.sort_unstable_by_key(|&(_, received_at)| received_at);
+    let mut received_count = 0;
+    let median = batches.into_iter().find(|&(count, _)| {
+        received_count += count;
+        2 * received_count > manifest.header.update_count as usize
+    });
+    let median = median.map_or(Duration::MAX, |(_, received_at)| received_at);
+    let median = if manifest.header.update_count == 0 { verified_at } else { median };
+    median.clamp(verified_at, verified_at + TUNING.stripe_deadline)
+}
+
 /// How a parent has dealt with one checkpoint.
-#[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Verdict {
-    /// It has not supplied its stripe.
-    pub has_failed: bool,
-    /// The mirror has fetched the stripe or the manifest elsewhere, rather than wait for it.
-    pub is_late: bool,
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Verdict {
+    Timely,
+    /// Its stripe was well behind the others, or came from elsewhere.
+    Late,
+    /// It has left the guess short, or has no root.
+    Wrong,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Score {
     /// A checkpoint that the stripe failed to supply adds two, and any other subtracts one.
-    failure_score: u32,
-    /// The same for checkpoints that it supplied too late.
-    delay_score: u32,
+    failure_score: u64,
+    /// Whether the last failure shows more than delay.
+    has_wrong_data: bool,
     last_failure: CheckpointNumber,
     /// The last checkpoint to which the stripe has contributed.
     last_supplied: CheckpointNumber,
@@ -65,7 +95,7 @@ impl Score {
         &mut self,
         state: &State,
         (manifest, supply): (&Manifest, Supply),
-        Verdict { has_failed, is_late }: Verdict,
+        verdict: Verdict,
     ) {
         let (header, progress) = (&manifest.header, &state.progress);
         let mean_bytes = manifest.count_chunk_bytes() / header.update_count.max(1) as usize;
@@ -76,14 +106,10 @@ impl Score {
         if supply.received_count > 0 {
             self.last_supplied = header.number;
         }
-        let warm_up_through =
-            CheckpointNumber(progress.target.0 + u64::from(TUNING.max_feed_failures));
+        let warm_up_through = CheckpointNumber(progress.target.0 + TUNING.derive_feed_window());
         if header.number <= *self.warm_up_through.get_or_insert(warm_up_through) {
             return;
         }
-        self.delay_score =
-            if is_late { self.delay_score + 2 } else { self.delay_score.saturating_sub(1) }
-                .min(4 * TUNING.max_feed_failures);
         // The frames of later checkpoints are no surplus.
         let lag = progress.target.0.saturating_sub(header.number.0) as usize;
         if self.surplus_bytes > (8 + lag) * allowance.max(progress.get_ledger_rate() as usize / 2) {
@@ -92,8 +118,9 @@ impl Score {
                 2,
                 Some("delivers mostly updates that are not certified"),
             );
-        } else if has_failed {
+        } else if verdict != Verdict::Timely {
             self.add_failure(header.number, 2, None);
+            self.has_wrong_data = verdict == Verdict::Wrong;
         } else {
             self.failure_score = self.failure_score.saturating_sub(1);
         }
@@ -110,18 +137,19 @@ impl Score {
         }
     }
 
-    /// Tells whether the parent at `depth` is to be left. A deeper one gets time to replace its own parent.
+    /// Tells whether the parent at `depth` is to be replaced. A deeper one gets time to replace its own parent.
     pub fn is_poor(&self, depth: u8) -> bool {
-        self.failure_score >= 2 * (TUNING.max_feed_failures + u32::from(depth.min(3)))
+        let count = if self.has_wrong_data { TUNING.derive_feed_window() } else { 1 };
+        self.failure_score >= 2 * (count + u64::from(depth).min(TUNING.derive_feed_window()))
     }
 
-    /// Tells whether a parent that is no deeper would be better.
-    pub fn is_slow(&self, depth: u8) -> bool {
-        self.delay_score >= 2 * (TUNING.max_feed_failures + u32::from(depth.min(3)))
+    /// Tells whether no parent at all would be better.
+    pub fn is_harmful(&self, depth: u8) -> bool {
+        self.has_wrong_data && self.is_poor(depth)
     }
 
-    fn add_failure(&mut self, number: CheckpointNumber, weight: u32, fault: Option<&'static str>) {
-        self.failure_score += weight;
-        (self.last_failure, self.fault) = (number, fault);
+    fn add_failure(&mut self, number: CheckpointNumber, weight: u64, fault: Option<&'static str>) {
+        self.failure_score = (self.failure_score + weight).min(4 * TUNING.derive_feed_window() + 2);
+        (self.last_failure, self.fault, self.has_wrong_data) = (number, fault, true);
     }
 }

@@ -4,9 +4,11 @@
 //! replace. Each stripe's home relays so form the top of its tree, without any roster. Where they are too
 //! few, as for a busy stripe, the spare capacity of other mirrors carries the rest.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
 
-use quorumsync_types::{FeedOffer, FeedRequest, NodeId, StripePosition, compute_feed_priority};
+use quorumsync_types::{
+    CheckpointNumber, FeedOffer, FeedRequest, NodeId, StripePosition, compute_feed_priority,
+};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
@@ -20,7 +22,7 @@ use crate::{
 };
 
 /// No checkpoint should wait for a longer slow start.
-pub(super) const MAX_START_TIME: Duration = TUNING.feed_timeout.saturating_mul(4);
+const MAX_START_TIME: Duration = TUNING.probe_timeout.saturating_mul(4);
 
 /// Returns how long a new connection to `peer` stays in TCP's slow start.
 pub(super) fn estimate_slow_start(state: &State, peer: NodeId) -> Duration {
@@ -32,42 +34,24 @@ pub(super) fn estimate_slow_start(state: &State, peer: NodeId) -> Duration {
 pub(super) struct Demand {
     pub request: FeedRequest,
     pub parent: Option<NodeId>,
-    pub urgency: Urgency,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Urgency {
-    /// A mirror in the zone may soon have room, which would spare an authority.
-    Deferred,
-    /// The parent delivers, so only a mirror in the zone with room will do, unless the flags allow a busy one,
-    /// or an authority or another zone. The new parent's depth is below `max_depth`.
-    Optional {
-        allows_busy: bool,
-        allows_root: bool,
-        max_depth: u8,
-    },
-    /// The parent is timely, so a change costs next to nothing. It must lower the depth to at most `max_depth`,
-    /// and may lead to an authority if the parent is in another zone.
-    Shallower {
-        max_depth: u8,
-        allows_root: bool,
-    },
-    Required,
-    /// No node had room for some time.
-    Overdue {
-        may_preempt: bool,
-    },
+    pub tiers: RangeInclusive<Tier>,
+    /// Whether it may have failed as a parent of late.
+    pub allows_failed: bool,
+    /// The parent's depth is below this.
+    pub max_depth: u8,
+    /// Its offer is at least this new, and reaches this checkpoint. Without them, any offer will do and the
+    /// parent checks its rank.
+    pub min_offer: Option<(Duration, CheckpointNumber)>,
 }
 
 /// The kinds of parent, best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Tier {
-    /// A shallow mirror in the zone, within its capacity. The next two tiers are within theirs too.
+pub(super) enum Tier {
+    /// A shallow mirror in the zone, within its capacity.
     Mirror,
     Authority,
-    DeepMirror,
-    /// A mirror in the zone, a little beyond its capacity. Views are partial, so not all capacity is found.
-    Busy,
+    /// A mirror in the zone that is deeper, or a little beyond its capacity. Views are partial, so not all capacity is found.
+    BusyMirror,
     BusyAuthority,
     /// A node in another zone, within its capacity.
     Remote,
@@ -77,19 +61,34 @@ enum Tier {
     Full,
 }
 
+/// Polls the peers that `is_polled` selects for offers that are newer than `needed_at`. Repeated calls poll
+/// them again at doubling intervals.
+pub(super) fn renew_offers(
+    state: &State,
+    events: &mut Events,
+    needed_at: Duration,
+    is_polled: impl Fn(&Peer) -> bool,
+) {
+    let now = state.now();
+    let fresh_at = needed_at
+        .max((needed_at + (now - needed_at) / 2).min(now.saturating_sub(TUNING.timeout_margin)));
+    for peer in state.list_usable_peers().filter(|peer| is_polled(peer)) {
+        if peer.polled_at.is_none() && peer.reported_at < Some(fresh_at) {
+            events.emit(Event::Poll { id: peer.id, follow: peer.is_followed });
+        }
+    }
+}
+
 #[derive(Debug)]
 pub(super) struct ParentSearch {
     rng: ChaCha8Rng,
     /// How often each peer has recently failed as a parent, or refused to be one.
     failures: BTreeMap<NodeId, Meter>,
-    /// When offers were last renewed, and the time until they may be again.
-    renewal: (Duration, Duration),
 }
 
 impl ParentSearch {
     pub fn new(rng: ChaCha8Rng) -> Self {
-        let (failures, renewal) = Default::default();
-        Self { rng, failures, renewal }
+        Self { rng, failures: BTreeMap::new() }
     }
 
     /// Returns the greatest of several draws, so few mirrors of a zone draw a short delay. Those subscribe
@@ -108,26 +107,6 @@ impl ParentSearch {
         self.add_failure(peer, 0.125, now);
     }
 
-    /// Polls the peers that have made offers, at growing intervals. After a failure of a parent,
-    /// `is_suspect` voids their offers until they answer, since they may have failed with it.
-    pub fn renew_offers(&mut self, state: &State, events: &mut Events, is_suspect: bool) {
-        let (now, (renewed_at, interval)) = (state.now(), self.renewal);
-        if now < renewed_at + if is_suspect { TUNING.timeout_margin } else { interval } {
-            return;
-        }
-        let is_repeated = now < renewed_at + 2 * interval;
-        let interval = if is_repeated { 2 * interval } else { TUNING.timeout_margin / 2 };
-        self.renewal = (now, interval.min(TUNING.short_period));
-        for peer in state.peers.iter().filter(|peer| peer.feed_offer.is_some()) {
-            if is_suspect {
-                events.emit(Event::ForgetFeedOffer(peer.id));
-            }
-            if is_suspect || !peer.id.is_authority() {
-                events.emit(Event::Poll { id: peer.id, follow: peer.is_followed });
-            }
-        }
-    }
-
     /// Returns a parent, with the `max_load` for the request. `get_own_load` gives the load from this
     /// mirror that a peer's offer does not count yet.
     pub fn choose_parent(
@@ -141,52 +120,39 @@ impl ParentSearch {
         let candidates = state.list_usable_peers().filter_map(|peer| {
             let offer = peer.feed_offer.as_ref()?;
             let mut position = offer.find_position(request.stripe)?;
-            if matches!(demand.urgency, Urgency::Shallower { .. }) {
-                // Few peers push their offers at such a time, so the peer itself checks its rank.
-                position.end = state.progress.target.next();
+            match demand.min_offer {
+                Some((time, end)) if peer.reported_at < Some(time) || position.end < end => {
+                    return None;
+                }
+                Some(_) => {}
+                None => position.end = state.progress.target.next(),
             }
             let failures = self.failures.get(&peer.id).map_or(0.0, |meter| meter.get_sum(now));
             let added_load = get_own_load(peer) + shares.get(request.stripe);
-            let class = shares.classify_child(peer.id, own_id, request.stripe);
+            let class = shares.classify_child(peer.id, own_id, request.stripe)
+                * usize::from(request.may_replace);
             let [total_load, load] =
                 [0, class].map(|class| offer.loads[class].saturating_add(added_load));
             let (tier, max_load) = classify_offer(peer, (offer, position), load);
-            let is_acceptable = match demand.urgency {
-                Urgency::Deferred => tier == Tier::Mirror && peer.count_failures(now) < 2,
-                Urgency::Optional { allows_busy, allows_root, max_depth } => {
-                    position.depth < max_depth
-                        && estimate_slow_start(state, peer.id) <= MAX_START_TIME
-                        && (matches!(tier, Tier::Mirror | Tier::DeepMirror)
-                            || allows_busy && tier == Tier::Busy
-                            || allows_root
-                                && (tier == Tier::Authority
-                                    || tier == Tier::Remote && !state.progress.is_lagging()))
-                }
-                Urgency::Shallower { max_depth, allows_root } => {
-                    position.depth < max_depth
-                        && (matches!(tier, Tier::Mirror | Tier::DeepMirror)
-                            || allows_root && tier == Tier::Authority)
-                        && peer.count_failures(now) == 0
-                        && failures < 0.5
-                }
-                Urgency::Required => tier <= Tier::Remote,
-                Urgency::Overdue { may_preempt } => {
-                    tier < Tier::Full
-                        || may_preempt
-                            && offer.min_priority
-                                < compute_feed_priority(peer.id, own_id, request.stripe)
-                }
-            };
-            if !is_acceptable
+            let has_gap = request.after.is_some_and(|after| after < position.start);
+            let is_optional = *demand.tiers.end() == Tier::Mirror || demand.min_offer.is_none();
+            if !demand.tiers.contains(&tier)
+                || !demand.allows_failed && failures >= 0.5
+                || is_optional && peer.count_failures(now) >= 2
+                || tier == Tier::Full
+                    && compute_feed_priority(peer.id, own_id, request.stripe) <= offer.min_priority
+                || demand.parent.is_some()
+                    && (has_gap || estimate_slow_start(state, peer.id) > MAX_START_TIME)
                 || demand.parent == Some(peer.id)
-                || position.depth >= TUNING.max_feed_depth
+                || position.depth >= demand.max_depth
                 || !request.is_met_by(own_id, peer.id, position)
             {
                 return None;
             }
-            let has_gap = request.after.is_some_and(|after| after < position.start);
-            let rank =
-                failures.round() as u32 + 2 * u32::from(tier == Tier::Full) + u32::from(has_gap);
+            let rank = failures.round() as u32
+                + 2 * u32::from(tier == Tier::Full)
+                + u32::from(has_gap)
+                + u32::from(position.end.next() < state.progress.stored.number);
             // A connection between zones may be too slow for a feed, so timeouts of chunks count less.
             let order = (
                 rank,
@@ -214,12 +180,13 @@ fn classify_offer(
 ) -> (Tier, Option<u16>) {
     let capacity = offer.capacity.min(FULL_LOAD) + LOAD_TOLERANCE;
     let (is_near, is_mirror) = (peer.is_in_zone, peer.is_zone_mirror());
-    let is_shallow = is_mirror && position.depth < TUNING.max_feed_depth / 3;
+    // Each level may delay the stripe by about one frame.
+    let delay = TUNING.frame_delay * (u32::from(position.depth) + 1);
+    let [is_shallow, is_timely] = [1, 2].map(|count| delay < TUNING.stripe_deadline * count);
     let tiers = [
-        (is_shallow, Tier::Mirror, capacity),
+        (is_mirror && is_shallow, Tier::Mirror, capacity),
         (is_near && !is_mirror, Tier::Authority, capacity),
-        (is_mirror, Tier::DeepMirror, capacity),
-        (is_mirror, Tier::Busy, capacity + SPARE_LOAD),
+        (is_mirror && is_timely, Tier::BusyMirror, capacity + SPARE_LOAD),
         (is_near && !is_mirror, Tier::BusyAuthority, capacity + FULL_LOAD / 2),
         (!is_near, Tier::Remote, capacity),
         (true, Tier::Overloaded, offer.max_load),

@@ -16,20 +16,9 @@ use super::{
 use crate::{
     events::{Event, Events},
     state::State,
+    timers::find_next_deadline,
     tuning::TUNING,
 };
-
-/// A marker is due with each checkpoint.
-const MARKER_TIMEOUT: Duration = CUT_INTERVAL.saturating_add(TUNING.frame_delay);
-
-/// Distinguishes a dead parent from one that has nothing to relay. A host that loses power closes no
-/// connection.
-#[derive(Clone, Copy, Debug)]
-enum Liveness {
-    Streaming { poll_at: Duration },
-    Polled { polled_at: Duration },
-    Unresponsive { polled_at: Duration },
-}
 
 #[derive(Debug)]
 pub(super) struct Parent {
@@ -42,20 +31,6 @@ pub(super) struct Parent {
     /// Without one, the mirror has been fetching chunks, and can go on with that.
     has_predecessor: bool,
     pub score: Score,
-    liveness: Liveness,
-}
-
-impl Parent {
-    /// Returns when a new connection has left TCP's slow start.
-    pub fn estimate_settling_time(&self, state: &State) -> Duration {
-        self.attached_at + estimate_slow_start(state, self.id)
-    }
-
-    /// Tells whether slow start on a long path lasts longer than any checkpoint should wait.
-    pub fn is_starting(&self, state: &State) -> bool {
-        !self.has_predecessor
-            && self.estimate_settling_time(state) > state.now() + TUNING.feed_timeout
-    }
 }
 
 #[derive(Debug)]
@@ -69,34 +44,16 @@ pub(super) struct Subscription {
     pub former_peers: BTreeMap<NodeId, (Duration, bool)>,
     /// When the stripe last delivered anything, or lost its parent. `None` until it has had one.
     pub active_at: Option<Duration>,
-    /// The oldest waiting checkpoint, if the parent is late with it.
-    pub late_number: Option<CheckpointNumber>,
-    /// The last checkpoint that a parent has marked without sending its batches.
-    pub withheld_number: CheckpointNumber,
     pub next_search_at: Duration,
-    /// When a timely parent is next compared with shallower ones.
-    pub next_review_at: Duration,
-    /// When the present search becomes required, and when overdue.
-    pub search_stages: Option<[Duration; 2]>,
+    /// When the present search began, and when it goes beyond the mirrors of the zone.
+    pub search_times: Option<[Duration; 2]>,
 }
 
 impl Subscription {
     pub fn new(stripe: Stripe) -> Self {
-        let (parent, request, former_peers, active_at, late_number, withheld_number) =
-            Default::default();
-        let (next_search_at, next_review_at, search_stages) = Default::default();
-        Self {
-            stripe,
-            parent,
-            request,
-            former_peers,
-            active_at,
-            late_number,
-            withheld_number,
-            next_search_at,
-            next_review_at,
-            search_stages,
-        }
+        let (parent, request, former_peers, active_at) = Default::default();
+        let (next_search_at, search_times) = Default::default();
+        Self { stripe, parent, request, former_peers, active_at, next_search_at, search_times }
     }
 
     pub fn get_parent_id(&self) -> Option<NodeId> {
@@ -113,26 +70,63 @@ impl Subscription {
         self.active_at.is_some() && self.parent.as_ref().is_none_or(is_beyond)
     }
 
-    fn is_unresponsive(&self) -> bool {
-        matches!(self.parent, Some(Parent { liveness: Liveness::Unresponsive { .. }, .. }))
+    /// Tells whether the first parent's slow start on a long path lasts longer than any checkpoint should wait.
+    pub fn is_starting(&self, state: &State) -> bool {
+        self.parent.as_ref().is_some_and(|parent| {
+            let settled_at = parent.attached_at + estimate_slow_start(state, parent.id);
+            !parent.has_predecessor && settled_at > state.now() + TUNING.probe_timeout
+        })
     }
 
-    /// Tells whether the stripe has a parent that answers.
-    pub fn is_working(&self) -> bool {
-        self.parent.is_some() && !self.is_unresponsive()
+    /// Returns what distance and this mirror's own link add to any wait for the parent.
+    pub fn estimate_path_time(&self, state: &State) -> Duration {
+        let round_trip = self.get_parent_id().map(|id| state.get_round_trip(id));
+        2 * round_trip.unwrap_or_default() + state.peers.estimate_link_delay()
     }
 
-    /// Returns when the stripe counts as silent, if it delivers nothing after `since`.
-    pub fn compute_silence_time(&self, since: Duration) -> Duration {
-        since.max(self.active_at.unwrap_or_default()) + CUT_INTERVAL + TUNING.timeout_margin
+    /// Tells whether the stripe has a parent that is not to be replaced.
+    pub fn is_working(&self, state: &State) -> bool {
+        !self.is_silent(state)
+            && (self.parent.as_ref())
+                .is_some_and(|parent| !parent.score.is_poor(parent.position.depth))
     }
 
-    /// Notes that the parent has sent a frame or a part of one.
-    pub fn record_frame(&mut self, now: Duration) {
-        if let Some(parent) = &mut self.parent {
-            parent.liveness = Liveness::Streaming { poll_at: now + TUNING.timeout_margin };
-            self.active_at = Some(now);
+    /// Returns from when the stripe has no parent that answers, unless that sends something before.
+    pub fn find_silence_time(&self, state: &State) -> Option<Duration> {
+        let Some(parent) = &self.parent else { return self.active_at };
+        let peer = state.peers.get(parent.id)?;
+        let heard_at = peer.polled_at?.max(peer.reported_at.max(self.active_at)?);
+        // No read is waiting for a lagging mirror, whose link may be full.
+        let timeout =
+            if state.progress.is_lagging() { TUNING.probe_timeout } else { 2 * TUNING.frame_delay };
+        Some(
+            heard_at
+                + timeout
+                + 2 * state.peers.estimate_reply_time(parent.id)
+                + state.estimate_jitter() / 2,
+        )
+    }
+
+    pub fn is_silent(&self, state: &State) -> bool {
+        self.find_silence_time(state).is_some_and(|time| time <= state.now())
+    }
+
+    /// Polls the parent at `time`, unless it has sent anything by then. That tells a parent that has failed from
+    /// one that has nothing to relay: a host that hangs closes no connection. Returns the next deadline.
+    pub fn poll_parent(
+        &self,
+        state: &State,
+        events: &mut Events,
+        time: Duration,
+    ) -> Option<Duration> {
+        let peer = state.peers.get(self.get_parent_id()?)?;
+        if state.now() < time {
+            return Some(time);
+        } else if peer.polled_at.is_none() && peer.reported_at.max(self.active_at) < Some(time) {
+            events.emit(Event::Poll { id: peer.id, follow: peer.is_followed });
+            return Some(state.now() + TUNING.frame_delay);
         }
+        self.find_silence_time(state)
     }
 
     /// Takes a marker of the parent. Only one that advances shows progress.
@@ -140,26 +134,28 @@ impl Subscription {
         let Some(parent) = &mut self.parent else { return };
         if position.end > parent.position.end {
             (parent.position.end, parent.position.depth) = (position.end, position.depth);
-            parent.liveness = Liveness::Streaming { poll_at: now + MARKER_TIMEOUT };
             self.active_at = Some(now);
         }
     }
 
     /// Makes the candidate the parent. `position` is from its first marker.
-    pub fn attach_candidate(&mut self, position: StripePosition, has_gap: bool, now: Duration) {
+    pub fn attach_candidate(
+        &mut self,
+        position: StripePosition,
+        has_gap: bool,
+        [now, review_at]: [Duration; 2],
+    ) {
         if let Some((id, _)) = self.request.take() {
-            let (score, liveness) =
-                (Score::default(), Liveness::Streaming { poll_at: now + MARKER_TIMEOUT });
             self.parent = Some(Parent {
                 id,
                 attached_at: now,
                 position,
                 has_gap,
                 has_predecessor: self.active_at.is_some(),
-                score,
-                liveness,
+                score: Score::default(),
             });
-            (self.active_at, self.search_stages) = (Some(now), None);
+            (self.active_at, self.search_times) = (Some(now), None);
+            self.next_search_at = review_at;
         }
     }
 
@@ -175,7 +171,7 @@ impl Subscription {
         let parent = self.parent.take()?;
         tracing::debug!(parent = %parent.id, stripe = self.stripe.index(), "leaving a feed parent");
         self.former_peers.insert(parent.id, (now, true));
-        (self.active_at, self.next_search_at, self.search_stages) = (Some(now), now, None);
+        (self.active_at, self.next_search_at, self.search_times) = (Some(now), now, None);
         Some(parent)
     }
 
@@ -189,7 +185,7 @@ impl Subscription {
     pub fn reset(&mut self, events: &mut Events, now: Duration) {
         self.cancel_request(events, now);
         self.leave_parent(events, now);
-        (self.active_at, self.search_stages) = (None, None);
+        (self.active_at, self.search_times) = (None, None);
     }
 
     /// Leaves a parent that has failed.
@@ -202,7 +198,7 @@ impl Subscription {
         let Some(parent) = self.leave_parent(events, state.now()) else { return };
         events.counters.feed_parents_replaced += 1;
         search.record_failed_feed(state, parent.id);
-        if parent.score.is_poor(parent.position.depth) {
+        if parent.score.is_harmful(parent.position.depth) {
             events.emit(Event::Timeout(parent.id));
             self.former_peers.insert(parent.id, (state.now(), false));
             // A relay cannot check what its root has signed.
@@ -226,65 +222,20 @@ impl Subscription {
             events.emit(Event::Timeout(peer));
             events.emit(Event::ForgetFeedOffer(peer));
             search.record_failed_feed(state, peer);
-            search.renew_offers(state, events, !state.progress.is_lagging());
             self.cancel_request(events, now);
         }
         match &self.parent {
             Some(parent) if state.peers.is_banned(parent.id) => {
                 self.leave_parent(events, now);
             }
-            Some(parent) if parent.score.is_poor(parent.position.depth) => {
+            Some(parent) if parent.score.is_harmful(parent.position.depth) => {
                 self.replace_parent(state, events, search)
             }
             _ => {}
         }
-        let deadline = self.check_liveness(state, events, search);
-        deadline.into_iter().chain(self.request.map(|(_, deadline)| deadline)).min()
-    }
-
-    /// Polls a parent whose frames have stopped. Returns the next deadline.
-    fn check_liveness(
-        &mut self,
-        state: &State,
-        events: &mut Events,
-        search: &mut ParentSearch,
-    ) -> Option<Duration> {
-        let (now, parent) = (state.now(), self.parent.as_mut()?);
-        let peer = state.peers.get(parent.id)?;
-        if matches!(parent.liveness, Liveness::Streaming { poll_at } if poll_at <= now) {
-            events.emit(Event::Poll { id: parent.id, follow: peer.is_followed });
-            parent.liveness = Liveness::Polled { polled_at: now };
-        }
-        match parent.liveness {
-            Liveness::Streaming { poll_at } => return Some(poll_at),
-            Liveness::Polled { polled_at } | Liveness::Unresponsive { polled_at }
-                if peer.reported_at > Some(polled_at) =>
-            {
-                // The ledger is idle, or a missing checkpoint will show a later failure.
-                parent.liveness = Liveness::Streaming { poll_at: now + TUNING.short_period };
-                return Some(now + TUNING.short_period);
-            }
-            Liveness::Polled { polled_at } => {
-                let path_time =
-                    2 * state.peers.estimate_reply_time(parent.id) + state.estimate_jitter();
-                // No read is waiting for a lagging mirror, whose link may be full.
-                let timeout = if state.progress.is_lagging() {
-                    TUNING.feed_timeout
-                } else {
-                    TUNING.timeout_margin
-                };
-                let deadline = polled_at + timeout + path_time;
-                if now < deadline {
-                    return Some(deadline);
-                }
-                parent.liveness = Liveness::Unresponsive { polled_at };
-                search.renew_offers(state, events, true);
-                self.search_stages = None;
-                self.next_search_at = now + Duration::from_micros(1);
-                return Some(self.next_search_at);
-            }
-            Liveness::Unresponsive { .. } => {}
-        }
-        None
+        // A marker is due with each checkpoint.
+        let poll_at = self.active_at.unwrap_or_default() + CUT_INTERVAL + TUNING.frame_delay;
+        let deadline = self.poll_parent(state, events, poll_at);
+        find_next_deadline(now, [deadline, self.request.map(|(_, deadline)| deadline)])
     }
 }

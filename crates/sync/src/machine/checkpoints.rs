@@ -47,6 +47,7 @@ impl SyncMachine {
         }
         self.state.progress.record_verified(window.certificate().header);
         self.stages.record_manifest(&self.state, &window.certificate().header);
+        self.pool.update_capacity(&self.state);
         self.feed.record_window(&self.state, &mut self.events, (window, next));
         self.fetcher.withdraw_verified_windows(&self.state, &mut self.events);
         let checkpoints = CertifiedCheckpoint::list_in_window(window);
@@ -145,6 +146,8 @@ impl SyncMachine {
         self.advance_snapshot();
         self.admit_checkpoints();
         self.advance_reconciliation();
+        let awaits_store = !self.backlog.is_empty() && !self.timers.is_running(Timer::Admission);
+        self.feed.apply_backpressure(&self.state, awaits_store && self.pool.is_full());
         let (state, budget) = (&self.state, &mut self.fetcher.retry_budget);
         let deadline = (!state.is_authority())
             .then(|| self.feed.advance_subscriptions(state, &mut self.events, budget));
@@ -166,19 +169,24 @@ impl SyncMachine {
         let lacks_chunks = self.reconciler.has_attempts() || !self.fetcher.missing.is_empty();
         // Reads are still answered in time while the feed is less late.
         let is_overdue =
-            |&(_, verified_at): &(_, Duration)| verified_at + TUNING.feed_timeout / 2 <= now;
+            |&(_, verified_at): &(_, Duration)| verified_at + TUNING.probe_timeout / 2 <= now;
         let awaits_feed = self.timers.is_running(Timer::Admission)
             && (progress.is_lagging() || self.backlog.front().is_some_and(is_overdue));
         let is_awaiting = accepts_chunks && (lacks_manifests || lacks_chunks || awaits_feed);
         progress.set_awaiting_peers(is_awaiting, now);
         // A parent decides how late its feed is, so it must not cost more than the largest deficit.
         // Missing chunks are older, and keep the authorities busy.
-        let backlog = (&self.backlog, accepts_chunks && awaits_feed && !lacks_chunks);
-        self.feed.refill_backlog(&self.state, &mut self.events, &self.pool, backlog);
-        if lacks_chunks
+        let is_waiting = accepts_chunks && awaits_feed && !lacks_chunks;
+        let backlog =
+            self.timers.is_running(Timer::Admission).then_some((&self.backlog, is_waiting));
+        let sources = (&self.pool, &mut self.fetcher.retry_budget);
+        let deadline = self.feed.advance_refills(&self.state, &mut self.events, sources, backlog);
+        self.timers.set_deadline(Timer::Refill, deadline);
+        if !self.fetcher.missing.is_empty()
+            || self.reconciler.is_slow(now)
             || self.state.progress.is_lagging()
             || self.state.is_authority()
-            || self.feed.is_searching()
+            || self.feed.is_searching(now)
         {
             self.poller.follow_mirrors(&self.state, &mut self.events);
         }
@@ -186,7 +194,7 @@ impl SyncMachine {
 
     fn advance_reconciliation(&mut self) {
         if self.reconciler.advance(&self.state, &mut self.events, self.feed.get_first_parent()) {
-            self.pool = FeedPool::new(&self.state.config);
+            self.pool = FeedPool::new(&self.state);
             self.feed.discard_first_stripe();
         }
         while let Some(number) = self.reconciler.poll_failed_guess() {
@@ -238,9 +246,10 @@ impl SyncMachine {
         let delay = if !is_recent(first, self.state.progress.target) {
             Duration::ZERO
         } else if self.state.is_authority() && !self.state.progress.is_lagging() {
-            TUNING.feed_timeout / 2
-        } else if self.feed.is_push_pending(first) {
-            TUNING.timeout_margin + self.state.estimate_jitter()
+            TUNING.probe_timeout / 2
+        } else if self.feed.is_push_pending(first) && !self.feed.is_first_parent_silent(&self.state)
+        {
+            TUNING.timeout_margin + 2 * self.state.peers.estimate_link_delay()
         } else {
             Duration::ZERO
         };
@@ -254,7 +263,6 @@ impl SyncMachine {
     /// Starts on the checkpoints of the backlog that have come within the reorder window.
     fn admit_checkpoints(&mut self) {
         self.timers.set_deadline(Timer::Admission, None);
-        self.feed.clear_late_stripes();
         while !self.is_fetching_snapshot()
             && let Some((checkpoint, verified_at)) = self.backlog.front().cloned()
             && self.is_in_reorder_window(&checkpoint.manifest().header)
@@ -262,7 +270,7 @@ impl SyncMachine {
         {
             self.backlog.pop_front();
             let (state, events, manifest) = (&self.state, &mut self.events, checkpoint.manifest());
-            self.feed.admit_checkpoint(state, &self.pool, manifest);
+            self.feed.admit_checkpoint(state, events, &self.pool, (manifest, verified_at));
             self.stages.enter_stage(state, manifest.header.number, Stage::Correction);
             let guess = self.pool.take_guess(&manifest.cut, state.now());
             if manifest.chunks.is_empty() {
@@ -279,11 +287,9 @@ impl SyncMachine {
 
     /// Returns whether `checkpoint` has to wait for its feed.
     fn await_feed(&mut self, checkpoint: &CertifiedCheckpoint, verified_at: Duration) -> bool {
-        let sources = (&self.pool, &mut self.fetcher.retry_budget);
         let deadline = self.feed.await_checkpoint(
             &self.state,
-            &mut self.events,
-            sources,
+            &self.pool,
             (checkpoint.manifest(), verified_at),
         );
         self.timers.set_deadline(Timer::Admission, deadline);

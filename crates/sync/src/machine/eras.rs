@@ -38,7 +38,6 @@ impl SyncMachine {
         if previous_number != era.number() {
             tracing::info!(era = %era.number(), first_checkpoint = %era.first_checkpoint, "following");
             self.era_exchange.request_save(&mut self.events);
-            self.pool.update_capacity(&self.state.config);
             let peers = self.state.peers.iter().map(|peer| peer.id).collect();
             self.events.multicast_message(peers, SyncMessage::EraHead(era.to_head()));
             for mirror in self.evidence.remove_uncertified_offenders(&self.state) {

@@ -113,7 +113,7 @@ impl SyncMachine {
             discovery: Discovery::new(fork_rng()),
             poller: Poller::new(fork_rng()),
             feed: Feed::new(&state, fork_rng()),
-            pool: FeedPool::new(config),
+            pool: FeedPool::new(&state),
             reconciler: Reconciler::default(),
             incomplete: IncompleteGuesses::default(),
             stages: StageTimer::default(),

@@ -248,7 +248,7 @@ impl PeerTable {
         peer.round_trip = Some(round_trip);
         // A lost poll in `poll_times` would pass for a queueing delay.
         if let Some(delay) = latencies[0].and_then(|latency| latency.checked_sub(round_trip)) {
-            self.poll_delays.add_sample(delay.min(TUNING.feed_timeout));
+            self.poll_delays.add_sample(delay.min(TUNING.probe_timeout));
             // A new peer's lowest latency still includes the delay.
             if !delay.is_zero() && (!self.is_uploading || 2 * delay < self.median_background_delay)
             {

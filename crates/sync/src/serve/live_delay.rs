@@ -104,7 +104,7 @@ impl LiveDelay {
             let is_idle =
                 self.peak_bytes == 0 && !self.base_latencies.is_empty() && !self.is_congested;
             let due_at = self.requested_at
-                + if is_idle { TUNING.feed_timeout } else { TUNING.live_delay_target };
+                + if is_idle { TUNING.probe_timeout } else { TUNING.live_delay_target };
             if self.peers.is_empty() {
                 return None;
             } else if now < due_at {

@@ -142,7 +142,7 @@ impl UploadScheduler {
             && (matches!(request, DataRequest::Frames { .. })
                 || !self.window.live_delay.is_congested)
             && !self.window.has_capacity(1.0)
-            && self.exempt_until < now + TUNING.feed_timeout;
+            && self.exempt_until < now + TUNING.probe_timeout;
         if is_exempt {
             let rate = progress.get_ledger_rate().max(self.compute_min_rate(state));
             let duration = compute_duration(estimate_reply_bytes(request, progress), rate);

@@ -59,7 +59,7 @@ impl SpareUplink {
 
     /// Notes that a request waits for the children.
     pub fn record_wait(&mut self, now: Duration) {
-        let period = self.wait_period.filter(|&(_, end)| now < end + TUNING.feed_timeout);
+        let period = self.wait_period.filter(|&(_, end)| now < end + TUNING.probe_timeout);
         self.wait_period = Some((period.map_or(now, |(start, _)| start), now));
     }
 
@@ -110,7 +110,7 @@ impl SpareUplink {
         let spare_rate = self.uplink_rate - feed_rate;
         let is_useful = spare_rate * BURST_INTERVAL.as_secs_f64() > MAX_CHUNK_BYTES as f64;
         self.spare_rate = if is_useful { spare_rate } else { 0.0 };
-        let is_waiting = start + TUNING.feed_timeout <= end && now < end + CUT_INTERVAL;
+        let is_waiting = start + TUNING.probe_timeout <= end && now < end + CUT_INTERVAL;
         if is_waiting && self.burst.is_none() && self.next_burst_at <= now {
             let duration = BURST_TIME + 2 * latency.min(2 * state.peers.get_max_round_trip());
             let byte_count = (self.uplink_rate * duration.as_secs_f64()) as u64;

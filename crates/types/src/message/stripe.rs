@@ -53,7 +53,7 @@ pub struct StripePosition {
 
 impl StripePosition {
     /// Ranks `node`, whose position this is. A node learns `end` from its parent and is deeper, so it
-    /// outranks all of its descendants. A relay subscribes only to a higher rank, so no loop forms.
+    /// outranks all of its descendants. A mirror subscribes only to a higher rank, so no loop forms.
     fn compute_rank(&self, node: NodeId) -> impl Ord + use<> {
         (self.end, Reverse(self.depth), Reverse(node))
     }
@@ -91,14 +91,13 @@ pub struct FeedRequest {
     /// The commitments that the replay may leave out.
     #[borsh(deserialize_with = "deserialize_bounded_vec::<{ FeedRequest::MAX_HELD_COUNT }, _>")]
     pub held: Vec<CommitmentDigest>,
-    /// The parent refuses unless its own position has no later `start`, and no earlier `end`.
-    pub max_start: CheckpointNumber,
-    pub min_end: CheckpointNumber,
-    /// The position of a sender that has children, which the parent must outrank.
+    /// The position of the sender, which the parent must outrank. A leaf states the greatest depth.
     pub position: Option<StripePosition>,
     /// The parent refuses if its load would exceed this, since the sender then has a better choice.
     /// `None` allows any load, and lets the sender replace children of a lower priority.
     pub max_load: Option<u16>,
+    /// Unset if the sender has a timely parent. It then takes only a free slot.
+    pub may_replace: bool,
 }
 
 impl FeedRequest {
@@ -106,15 +105,13 @@ impl FeedRequest {
 
     /// Asks for `stripe` from now on, at any load.
     pub fn new(stripe: Stripe) -> Self {
-        let (after, held, min_end, position, max_load) = Default::default();
         Self {
             stripe,
-            after,
-            held,
-            max_start: CheckpointNumber(u64::MAX),
-            min_end,
-            position,
-            max_load,
+            after: None,
+            held: Vec::new(),
+            position: None,
+            max_load: None,
+            may_replace: true,
         }
     }
 
@@ -123,9 +120,7 @@ impl FeedRequest {
     pub fn is_met_by(&self, child: NodeId, parent: NodeId, position: StripePosition) -> bool {
         let is_above =
             |own: StripePosition| position.compute_rank(parent) > own.compute_rank(child);
-        position.start <= self.max_start
-            && (parent.is_authority()
-                || position.end >= self.min_end && self.position.is_none_or(is_above))
+        parent.is_authority() || self.position.is_none_or(is_above)
     }
 }
 

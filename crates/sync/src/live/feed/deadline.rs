@@ -1,39 +1,45 @@
-//! What a mirror does about a certified checkpoint that lacks batches.
+//! What a mirror does about certified checkpoints that lack batches: it refills them from other nodes.
 //!
-//! 1. A late stripe gets another parent, if one is ahead and has room.
-//! 2. At its deadline it is fetched from a mirror, and then from an authority. The parent may yet deliver
-//!    those bytes, so that draws on the retry budget, and waits while this mirror's own link is busy.
-//! 3. If both fail, the checkpoint is left to a sketch or to chunks.
+//! | the stripe's parent | refill |
+//! |---|---|
+//! | has marked the checkpoint | at once, unless a sketch can close the gap |
+//! | is gone or does not answer, so nothing is in flight | as soon as its successor is late |
+//! | answers | once the stripe is well behind the others, within the retry budget |
+//!
+//! If that fails, the checkpoint is left to a sketch or to chunks.
 
 use std::time::Duration;
 
-use quorumsync_types::{CheckpointNumber, Manifest, Stripe};
+use quorumsync_types::{CutEntry, Manifest, Stripe};
 
-use super::Feed;
+use super::{Backlog, Feed};
 use crate::{
     events::Events,
     fetch::RetryBudget,
     live::{
         FeedPool,
-        score::{Supply, Verdict},
+        refill::Demand,
+        score::{find_due_time, is_gap_large},
+        search::renew_offers,
         subscription::Subscription,
     },
+    peers::Peer,
     state::State,
     timers::find_next_deadline,
     tuning::TUNING,
 };
 
-/// The oldest checkpoint that waits for the feed.
-#[derive(Clone, Copy)]
-struct Wait<'a> {
-    pool: &'a FeedPool,
-    manifest: &'a Manifest,
-    verified_at: Duration,
-    /// When its stripes became due. A stripe is late only if it is well behind the others.
-    due_at: Option<Duration>,
-    is_link_busy: bool,
-    /// Without any part of the checkpoint, chunks cost no more than frames.
-    is_refillable: bool,
+/// The absent batches of one stripe in one checkpoint.
+struct Part<'a> {
+    stripe: Stripe,
+    entries: Vec<&'a CutEntry>,
+    /// From then on a refill may race the parent.
+    late_at: Duration,
+    /// From then on the feed is not expected to deliver them.
+    lost_at: Duration,
+    /// Whether the checkpoint precedes the subscription. Mirrors that start together trade its chunks, whereas
+    /// each would ask an authority for frames.
+    is_before_start: bool,
 }
 
 impl Feed {
@@ -41,180 +47,193 @@ impl Feed {
     pub fn await_checkpoint(
         &mut self,
         state: &State,
-        events: &mut Events,
-        (pool, budget): (&FeedPool, &mut RetryBudget),
+        pool: &FeedPool,
         (manifest, verified_at): (&Manifest, Duration),
     ) -> Option<Duration> {
-        let (header, received_count) = (&manifest.header, pool.count_updates(&manifest.cut));
+        if 2 * pool.count_updates(&manifest.cut) < manifest.header.update_count as usize {
+            self.burst.record_mostly_late_checkpoint(state.now());
+        }
         // A full pool would evict this checkpoint's batches while it waits, and then those of the next.
-        if received_count >= header.update_count as usize || state.is_authority() || pool.is_full()
-        {
-            return None;
-        } else if 2 * received_count < header.update_count as usize {
-            self.link_use.record_mostly_late_checkpoint(state.now());
-        }
-        let supplies =
-            Stripe::list_all().map(|stripe| (stripe, Supply::measure(pool, &manifest.cut, stripe)));
-        let absent = Vec::from_iter(supplies.filter(|(_, supply)| supply.lacks_batch));
-        let is_starting = |(stripe, _): &(Stripe, Supply)| {
-            let parent = self.subscriptions[stripe.index()].parent.as_ref();
-            parent.is_some_and(|parent| parent.is_starting(state))
-        };
-        if absent.iter().any(is_starting) {
+        if state.is_authority() || pool.is_full() {
             return None;
         }
-        let is_expected = |(stripe, _): &(Stripe, Supply)| {
-            self.subscriptions[stripe.index()].is_expecting(header.number)
-        };
-        let is_refillable = received_count > 0 || absent.iter().any(is_expected);
-        let is_link_busy = self.is_link_busy(state);
-        let due_at = find_median_arrival(pool, manifest).map(|time| time.max(verified_at));
-        let wait = Wait { pool, manifest, verified_at, due_at, is_link_busy, is_refillable };
-        let deadlines =
-            absent.into_iter().map(|part| self.await_stripe(state, events, (wait, budget), part));
-        deadlines.flatten().min()
+        let max_faulty = state.config.eras.get_committee().max_faulty();
+        let offer_time = TUNING.timeout_margin
+            + state.peers.get_max_round_trip()
+            + state.peers.estimate_link_delay();
+        let parts = self.list_parts(state, pool, (manifest, verified_at));
+        let refills = &self.refills;
+        let end_times = parts.iter().flat_map(|part| {
+            let ends_at = match part.is_before_start {
+                true => verified_at + TUNING.timeout_margin,
+                false => part.lost_at.max(self.admitted_at) + offer_time,
+            };
+            part.entries.iter().map(move |entry| {
+                match refills.get_attempts(manifest.header.number, entry) {
+                    Some(attempts) if attempts.refusal_count > max_faulty => None,
+                    // The next request precedes the end.
+                    Some(attempts) => Some(ends_at.max(attempts.overdue_at + TUNING.frame_delay)),
+                    None => Some(ends_at),
+                }
+            })
+        });
+        find_next_deadline(state.now(), end_times)
     }
 
-    /// Returns until when the checkpoint of `wait` waits at least for `stripe`.
-    fn await_stripe(
+    /// Requests the batches that are due, if the oldest checkpoint of a `backlog` waits for the feed. Its flag
+    /// tells whether that is all that the mirror waits for. Returns the next deadline.
+    pub fn advance_refills(
         &mut self,
         state: &State,
         events: &mut Events,
-        (wait, budget): (Wait, &mut RetryBudget),
-        (stripe, supply): (Stripe, Supply),
+        (pool, budget): (&FeedPool, &mut RetryBudget),
+        backlog: Option<(&Backlog, bool)>,
     ) -> Option<Duration> {
-        let Wait { pool, manifest, verified_at, is_link_busy, .. } = wait;
-        let (now, number) = (state.now(), manifest.header.number);
-        let (subscription, part) = (&mut self.subscriptions[stripe.index()], (number, stripe));
-        let (parent, active_at) =
-            (subscription.get_parent_id(), subscription.active_at.unwrap_or_default());
-        let round_trip = parent.or(subscription.get_candidate()).map(|id| state.get_round_trip(id));
-        let path_time = 2 * round_trip.unwrap_or_default() + state.estimate_jitter();
-        let (is_expected, is_requested) =
-            (subscription.is_expecting(number), self.refills.is_requested(part));
-        let supplier =
-            subscription.parent.as_ref().filter(|_| is_expected && subscription.is_working());
-        let (is_hedge, mut late_at) = (supplier.is_some(), None);
-        let refill_at = if let Some(supplier) = supplier {
-            let silent_at = subscription.compute_silence_time(verified_at) + path_time;
-            // The mirrors nearest to a failure act first, which repairs the stripe for their descendants.
-            let depth = self.log.get_position(stripe).depth.clamp(1, 4);
-            let delay = TUNING.frame_delay * (1 + u32::from(depth)) + path_time;
-            let time = wait.due_at.map_or(silent_at, |time| silent_at.min(time + delay));
-            late_at = Some(time.max(supplier.estimate_settling_time(state)));
-            subscription.late_number = (late_at <= Some(now)).then_some(number);
-            let is_allowed = is_requested || !is_link_busy && budget.is_available(state);
-            is_allowed.then(|| silent_at.min(verified_at + TUNING.stripe_deadline + path_time))
-        } else if is_expected {
-            // The next parent replays it.
-            let search_time =
-                if is_link_busy { TUNING.feed_timeout } else { TUNING.timeout_margin };
-            Some(verified_at.max(active_at + search_time) + path_time)
-        } else if wait.is_refillable && supply.is_short() {
-            subscription.withheld_number = number;
-            Some(now)
-        } else {
-            return None;
-        };
-        // Authorities that do not answer must not keep a checkpoint from the mirrors that have its chunks.
-        let expires_at = verified_at.max(active_at) + TUNING.request_expiry + path_time;
-        let refusal_count = self.refills.count_refusals(part);
-        if expires_at <= now || refusal_count > state.config.eras.get_committee().max_faulty() {
-            return None;
-        } else if refill_at.is_none_or(|time| now < time) {
-            return find_next_deadline(now, [late_at, refill_at.or(Some(expires_at))]);
+        let (now, admitted_through) = (state.now(), self.admitted_through);
+        let has_deficit = self.trial.decide(state);
+        self.refills.withdraw_requests(events, |number, commitments| {
+            number > admitted_through
+                && (has_deficit || number.0 <= admitted_through.0 + TUNING.derive_feed_window())
+                && commitments.iter().any(|&digest| pool.find_batch(digest).is_none())
+        });
+        let (backlog, is_waiting) = backlog?;
+        if is_waiting && now < self.distrusted_until {
+            self.abandon_backlog(state, events);
+        } else if is_waiting && has_deficit {
+            self.refill_backlog(state, events, pool, backlog);
         }
-        if is_hedge && !is_requested {
-            let missing_count = supply.listed_count.saturating_sub(supply.received_count);
-            let share = (missing_count as f64 / f64::from(manifest.header.update_count)).min(1.0);
-            budget.charge_bytes((share * manifest.count_chunk_bytes() as f64) as u64);
-        }
-        // Mirrors that start together trade chunks, whereas each would ask an authority for frames.
-        let is_before_start =
-            subscription.parent.as_ref().is_some_and(|parent| number <= parent.position.start);
-        // A parent that still delivers is often late because its root is busy.
-        let authority_at =
-            subscription.compute_silence_time(verified_at).min(verified_at + TUNING.feed_timeout)
-                + path_time;
-        let is_deferred = is_hedge && now < authority_at;
-        let allows_authority = subscription.active_at.is_some() && !is_before_start && !is_deferred;
-        let overdue_at = self.refills.request_in_turn(
-            state,
-            events,
-            (pool, manifest, stripe),
-            (parent, allows_authority),
-        );
-        let may_arrive = is_expected || allows_authority && refusal_count == 0;
-        let ends_at = overdue_at
-            .or(is_deferred.then_some(authority_at))
-            .or((is_link_busy && may_arrive).then_some(expires_at))?;
-        find_next_deadline(now, [late_at, Some(ends_at)])
-    }
-
-    /// Forgets which stripes are late, before they are judged again.
-    pub fn clear_late_stripes(&mut self) {
-        self.subscriptions.iter_mut().for_each(|subscription| subscription.late_number = None);
-    }
-
-    /// Scores the parents on a checkpoint that has stopped waiting, before its batches leave `pool`.
-    pub fn admit_checkpoint(&mut self, state: &State, pool: &FeedPool, manifest: &Manifest) {
-        let number = manifest.header.number;
-        (self.admitted_through, self.admitted_at) = (number, state.now());
-        self.clear_late_stripes();
-        let is_short = pool.count_updates(&manifest.cut) < manifest.header.update_count as usize;
-        let is_link_busy = self.is_link_busy(state);
-        for subscription in &mut self.subscriptions {
-            let (stripe, Some(parent)) = (subscription.stripe, &mut subscription.parent) else {
-                continue;
-            };
-            let supply = Supply::measure(pool, &manifest.cut, stripe);
-            let is_refilled = self.refills.was_delivered((number, stripe));
-            let is_push_late = stripe == Stripe::FIRST && self.pushed_through < number;
-            let verdict = Verdict {
-                has_failed: parent.position.depth >= TUNING.max_feed_depth
-                    || is_short && supply.is_short()
-                    || is_push_late && !is_link_busy && parent.position.end >= number
-                    || is_refilled && subscription.withheld_number == number,
-                is_late: !is_link_busy && (is_push_late || is_refilled),
-            };
-            let verdict = if parent.is_starting(state) { Verdict::default() } else { verdict };
-            parent.score.record_checkpoint(state, (manifest, supply), verdict);
-        }
-        self.refills.close_checkpoint(pool, manifest, state.now());
-    }
-
-    /// Tells whether chunks would complete checkpoint `number` sooner than a sketch. That is so while the
-    /// feed is forming, and if the first stripe's parent has marked the checkpoint without pushing it.
-    pub fn is_sketch_slow(&self, state: &State, number: CheckpointNumber) -> bool {
-        let is_forming = |subscription: &Subscription| {
-            self.shares.get(subscription.stripe) > 0
-                && subscription.parent.as_ref().map_or(subscription.active_at.is_none(), |parent| {
-                    number <= parent.position.start
-                })
-        };
-        self.subscriptions.iter().any(is_forming)
-            || self.subscriptions[Stripe::FIRST.index()].parent.as_ref().is_some_and(|parent| {
-                let is_marked = parent.position.start < number && number <= parent.position.end;
-                parent.is_starting(state) || is_marked && self.pushed_through < number
-            })
-    }
-
-    /// Notes that the guess for checkpoint `number` had enough updates, but proved useless. Any root may be
-    /// the cause, and the parent in the first stripe has also supplied the sketch.
-    pub fn record_failed_guess(&mut self, number: CheckpointNumber) {
-        for subscription in &mut self.subscriptions {
-            if let Some(parent) = &mut subscription.parent {
-                parent.score.record_failed_guess(number, subscription.stripe == Stripe::FIRST);
+        let mut deadline = None;
+        for &(ref checkpoint, verified_at) in
+            backlog.iter().take(TUNING.derive_feed_window() as usize)
+        {
+            let manifest = checkpoint.manifest();
+            for part in self.list_parts(state, pool, (manifest, verified_at)) {
+                let subscription = &self.subscriptions[part.stripe.index()];
+                let quiet_at = subscription.active_at.unwrap_or_default() + 2 * TUNING.frame_delay;
+                let poll_at = subscription.poll_parent(state, events, quiet_at.max(verified_at));
+                // No read waits for an older checkpoint, so only another parent would help.
+                let may_hedge = now < verified_at + 2 * TUNING.probe_timeout
+                    && !self.burst.is_overloaded(state)
+                    && budget.is_available(state);
+                let due_at = if may_hedge { part.late_at.min(part.lost_at) } else { part.lost_at };
+                let refill_at = match due_at <= now {
+                    true => self.refill_part(state, events, budget, (manifest, part, due_at)),
+                    false => Some(due_at),
+                };
+                deadline = find_next_deadline(now, [deadline, poll_at, refill_at]);
             }
         }
+        deadline
     }
-}
 
-/// Returns when half of the batches of `manifest` had arrived, if they have.
-fn find_median_arrival(pool: &FeedPool, manifest: &Manifest) -> Option<Duration> {
-    let entries = &manifest.cut.entries;
-    let mut times =
-        Vec::from_iter(entries.iter().filter_map(|entry| Some(pool.find_batch(entry.digest)?.1)));
-    times.sort_unstable();
-    times.get(entries.len() / 2).copied()
+    /// Lists what the checkpoint of `manifest` lacks, as far as it is worth waiting for.
+    fn list_parts<'a>(
+        &self,
+        state: &State,
+        pool: &FeedPool,
+        (manifest, verified_at): (&'a Manifest, Duration),
+    ) -> Vec<Part<'a>> {
+        let (number, received_count) = (manifest.header.number, pool.count_updates(&manifest.cut));
+        if received_count >= manifest.header.update_count as usize {
+            return Vec::new();
+        }
+        let absent = Vec::from_iter(pool.list_absent(&manifest.cut));
+        let get_subscription =
+            |entry: &CutEntry| &self.subscriptions[Stripe::from_owner(entry.owner).index()];
+        let is_expected = |entry: &CutEntry| get_subscription(entry).is_expecting(number);
+        // Without any part of the checkpoint, chunks cost no more than frames.
+        if absent.iter().any(|entry| get_subscription(entry).is_starting(state))
+            || received_count == 0 && !absent.iter().any(|entry| is_expected(entry))
+        {
+            return Vec::new();
+        }
+        // A commitment of duplicates has no batch, so only the certified count shows that one is missing.
+        let expected = absent.iter().filter(|entry| is_expected(entry));
+        let expected_count: usize = expected.map(|entry| entry.update_count as usize).sum();
+        let is_needed = |entry: &CutEntry| match is_expected(entry) {
+            true => {
+                let attempts = self.refills.get_attempts(number, entry);
+                is_gap_large(manifest, received_count)
+                    || attempts.is_none_or(|attempts| !attempts.overdue_at.is_zero())
+            }
+            false => is_gap_large(manifest, received_count + expected_count),
+        };
+        // Liars can delay all stripes alike.
+        let late_at = find_due_time(pool, (manifest, verified_at)) + TUNING.stripe_deadline;
+        let parts = self.subscriptions.iter().filter_map(|subscription| {
+            let stripe = subscription.stripe;
+            let entries = (absent.iter().copied())
+                .filter(|entry| Stripe::from_owner(entry.owner) == stripe && is_needed(entry));
+            let entries = Some(Vec::from_iter(entries)).filter(|entries| !entries.is_empty())?;
+            let path_time = subscription.estimate_path_time(state);
+            let lost_at = match subscription.is_expecting(number) {
+                true => (self.find_loss_time(state, subscription, verified_at) + path_time)
+                    .max(verified_at),
+                false => verified_at,
+            };
+            let is_before_start = subscription.active_at.is_none()
+                || subscription.parent.as_ref().is_some_and(|it| number <= it.position.start);
+            Some(Part { stripe, entries, late_at: late_at + path_time, lost_at, is_before_start })
+        });
+        parts.collect()
+    }
+
+    /// Asks the mirrors of the zone for `part`, then its authorities, and then others. Returns the next deadline.
+    fn refill_part(
+        &mut self,
+        state: &State,
+        events: &mut Events,
+        budget: &mut RetryBudget,
+        (manifest, part, due_at): (&Manifest, Part, Duration),
+    ) -> Option<Duration> {
+        let Part { stripe, entries, lost_at, is_before_start, .. } = part;
+        let (now, number) = (state.now(), manifest.header.number);
+        let (subscription, is_hedge) = (&self.subscriptions[stripe.index()], now < lost_at);
+        // A parent that answers is often late because its root is busy.
+        let near_at = due_at + if is_hedge { TUNING.timeout_margin } else { TUNING.frame_delay };
+        let far_at = near_at + TUNING.frame_delay;
+        let is_allowed = |peer: &Peer, far_at: Duration| match peer.id.is_authority() {
+            true => !is_before_start && now >= if peer.is_in_zone { near_at } else { far_at },
+            false => peer.is_in_zone,
+        };
+        let parent = subscription.get_parent_id();
+        // An offer of a new checkpoint also shows that the peer has not failed with the parent.
+        let is_source = |peer: &Peer| {
+            let position = peer.feed_offer.as_ref().and_then(|offer| offer.find_position(stripe));
+            is_allowed(peer, far_at)
+                && Some(peer.id) != parent
+                && position.is_some_and(|position| {
+                    position.start < number && number <= position.end.max(peer.stored_through)
+                })
+        };
+        // No read is waiting for a lagging mirror, whose link may be full.
+        let is_lagging = state.progress.is_lagging();
+        let timeout = if is_lagging { 2 * TUNING.probe_timeout } else { TUNING.timeout_margin };
+        let demand = Demand { manifest, entries: entries.clone(), max_attempts: 2, timeout };
+        let byte_count = self.refills.request_batches(state, events, demand, is_source);
+        budget.charge_bytes(byte_count as u64 * u64::from(is_hedge));
+        let overdue_times =
+            entries.iter().map(|entry| Some(self.refills.get_attempts(number, entry)?.overdue_at));
+        if overdue_times.clone().any(|time| time <= Some(now)) {
+            renew_offers(state, events, due_at, |peer| is_allowed(peer, near_at));
+        }
+        find_next_deadline(now, overdue_times.chain([near_at, far_at, lost_at].map(Some)))
+    }
+
+    /// Returns when `subscription` has failed to deliver a checkpoint that was verified at `verified_at`, unless it
+    /// delivers something before: its parent has failed and has no successor, or has long sent nothing.
+    fn find_loss_time(
+        &self,
+        state: &State,
+        subscription: &Subscription,
+        verified_at: Duration,
+    ) -> Duration {
+        let search_time =
+            if self.burst.is_overloaded(state) { TUNING.probe_timeout } else { TUNING.frame_delay };
+        let quiet_time = TUNING.probe_timeout * (1 + u32::from(state.progress.is_lagging()));
+        let quiet_at = subscription.active_at.unwrap_or_default().max(verified_at) + quiet_time;
+        subscription
+            .find_silence_time(state)
+            .map_or(quiet_at, |time| quiet_at.min(time + search_time))
+    }
 }

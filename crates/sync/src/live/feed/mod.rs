@@ -4,17 +4,18 @@ mod backlog;
 mod deadline;
 mod parents;
 mod receiving;
+mod scoring;
 mod sending;
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use quorumsync_types::{CheckpointNumber, Cut, NodeId, Stripe, VerifiedWindow};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use super::{
+    burst::BurstDetector,
     framer::Framer,
-    link_use::LinkUse,
     log::FeedLog,
     refill::Refills,
     relay::Relay,
@@ -23,7 +24,10 @@ use super::{
     subscription::Subscription,
     trial::RefillTrial,
 };
-use crate::state::State;
+use crate::{state::State, verification::CertifiedCheckpoint};
+
+/// The verified checkpoints that await admission, in order, each with the time of its verification.
+type Backlog = VecDeque<(CertifiedCheckpoint, Duration)>;
 
 #[derive(Debug)]
 pub(crate) struct Feed {
@@ -37,13 +41,19 @@ pub(crate) struct Feed {
     /// By stripe. An authority has no parents.
     subscriptions: Vec<Subscription>,
     search: ParentSearch,
+    /// Whether the mirror has left the feed until its store has caught up.
+    is_suspended: bool,
     /// The last checkpoint that the parent in the first stripe has pushed.
     pushed_through: CheckpointNumber,
     /// The last checkpoint that has stopped waiting for the feed, and when it did.
     admitted_through: CheckpointNumber,
     admitted_at: Duration,
-    link_use: LinkUse,
+    burst: BurstDetector,
     refills: Refills,
+    /// The last checkpoint that had all of its batches after a refill.
+    last_refilled: CheckpointNumber,
+    /// Until then chunks replace refills at the deficit's cap.
+    distrusted_until: Duration,
     trial: RefillTrial,
 }
 
@@ -59,10 +69,13 @@ impl Feed {
             last_window: None,
             subscriptions: Stripe::list_all().map(Subscription::new).collect(),
             search: ParentSearch::new(rng),
+            is_suspended: false,
             pushed_through: CheckpointNumber::GENESIS,
             admitted_through: state.progress.stored.number,
             admitted_at: Duration::ZERO,
-            link_use: LinkUse::new(),
+            last_refilled: CheckpointNumber::GENESIS,
+            distrusted_until: Duration::ZERO,
+            burst: BurstDetector::new(),
             refills: Refills::default(),
             trial: RefillTrial::default(),
         }
@@ -77,11 +90,6 @@ impl Feed {
     pub fn list_parents(&self) -> impl Iterator<Item = Option<NodeId>> {
         let is_used = |subscription: &&Subscription| self.shares.get(subscription.stripe) > 0;
         self.subscriptions.iter().filter(is_used).map(Subscription::get_parent_id)
-    }
-
-    /// Tells whether this mirror's own link or CPU may be why a stripe is late.
-    fn is_link_busy(&self, state: &State) -> bool {
-        state.progress.is_lagging() && !self.is_mostly_timely(state) || self.link_use.is_busy(state)
     }
 
     /// Tells whether most of the feed is within two checkpoints of the newest.

@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use quorumsync_types::{CUT_INTERVAL, CheckpointNumber, FeedRequest, Stripe, SyncMessage};
+use quorumsync_types::{CUT_INTERVAL, FeedRequest, Stripe, StripePosition, SyncMessage};
 
 use super::Feed;
 use crate::{
     events::Events,
     fetch::RetryBudget,
     live::{
-        search::{Demand, Urgency},
+        search::{Demand, Tier, renew_offers},
         shares::FULL_LOAD,
         subscription::Subscription,
     },
@@ -21,6 +21,13 @@ use crate::{
 };
 
 impl Feed {
+    /// Leaves the feed if the pool `overflows` while checkpoints wait for the store, since each further batch would
+    /// evict one. Chunks replace it until the mirror has caught up, or its peers are too slow.
+    pub fn apply_backpressure(&mut self, state: &State, overflows: bool) {
+        let prefers_chunks = state.progress.is_lagging() && !state.progress.has_deficit();
+        self.is_suspended = overflows || self.is_suspended && prefers_chunks;
+    }
+
     /// Keeps a parent in each stripe. Returns the next deadline.
     pub fn advance_subscriptions(
         &mut self,
@@ -34,6 +41,7 @@ impl Feed {
             if state.progress.mode == Mode::CatchingUp
                 || state.progress.snapshot.is_some()
                 || self.shares.get(stripe) == 0
+                || self.is_suspended
             {
                 subscription.reset(events, now);
                 continue;
@@ -47,12 +55,14 @@ impl Feed {
     }
 
     /// Tells whether this mirror needs its peers' offers.
-    pub fn is_searching(&self) -> bool {
-        self.list_parents().any(|parent| parent.is_none())
-            || self.subscriptions.iter().any(|subscription| subscription.late_number.is_some())
+    pub fn is_searching(&self, now: Duration) -> bool {
+        self.subscriptions.iter().any(|subscription| {
+            let delay = TUNING.timeout_margin * u32::from(subscription.active_at.is_some());
+            subscription.search_times.is_some_and(|[started_at, _]| started_at + delay <= now)
+        })
     }
 
-    /// Asks a peer for `stripe` if that has no parent, or one that is late or does not answer. Returns the
+    /// Asks a peer for `stripe` if that has no parent or a poor one, or if a better one may exist. Returns the
     /// next deadline.
     fn request_parent(
         &mut self,
@@ -61,24 +71,40 @@ impl Feed {
         stripe: Stripe,
         budget: &mut RetryBudget,
     ) -> Option<Duration> {
-        let (now, subscription) = (state.now(), &self.subscriptions[stripe.index()]);
-        let is_working = subscription.is_working();
-        let is_slow = (subscription.parent.as_ref())
-            .is_some_and(|parent| parent.score.is_slow(parent.position.depth));
-        // The frames that a working parent has in flight would arrive twice.
-        let is_replaceable =
-            (is_slow || subscription.late_number.is_some()) && budget.is_available(state);
-        let improvement = self.find_improvement(state, stripe).filter(|_| !is_slow);
-        if subscription.request.is_some()
-            || is_working && !is_replaceable && improvement.is_none()
-            || state.list_usable_peers().next().is_none()
-        {
+        let is_outlier = self.is_mostly_timely(state);
+        let (now, subscription) = (state.now(), &mut self.subscriptions[stripe.index()]);
+        if subscription.request.is_some() || state.list_usable_peers().next().is_none() {
             return None;
-        } else if now < subscription.next_search_at {
+        }
+        let is_working = subscription.is_working(state);
+        if is_working {
+            subscription.search_times = None;
+        } else if subscription.search_times.is_none() {
+            if subscription.parent.is_some() && !subscription.is_silent(state) {
+                if !is_outlier && !budget.is_available(state) {
+                    return None;
+                }
+                // The frames that this parent has in flight will arrive twice.
+                let share = f64::from(self.shares.get(stripe)) / f64::from(FULL_LOAD);
+                let checkpoint_bytes = state.progress.estimate_checkpoint_bytes() as f64;
+                budget.charge_bytes((2.0 * share * checkpoint_bytes) as u64);
+            }
+            subscription.next_search_at = now;
+        }
+        if now < subscription.next_search_at {
             return Some(subscription.next_search_at);
         }
-        let mut demand = self.create_demand(state, stripe);
-        demand.urgency = improvement.unwrap_or(demand.urgency);
+        // A timely parent is only compared with others now and then.
+        let interval = match is_working {
+            true => self.search.draw_delay(TUNING.short_period),
+            false => TUNING.frame_delay / 2,
+        };
+        subscription.next_search_at = now + interval;
+        let demand = match is_working {
+            true => self.find_improvement(state, stripe),
+            false => Some(self.widen_search(state, events, stripe)),
+        };
+        let Some(demand) = demand else { return Some(now + interval) };
         let get_own_load = |peer: &Peer| {
             let is_uncounted = |subscription: &&Subscription| {
                 subscription.get_candidate() == Some(peer.id)
@@ -90,24 +116,9 @@ impl Feed {
             uncounted.map(|other| self.shares.get(other.stripe)).sum()
         };
         let choice = self.search.choose_parent(state, (&demand, &self.shares), get_own_load);
-        let timeout = if self.is_link_busy(state) { TUNING.feed_timeout } else { CUT_INTERVAL };
+        let timeout = if state.progress.is_lagging() { TUNING.probe_timeout } else { CUT_INTERVAL };
         let subscription = &mut self.subscriptions[stripe.index()];
-        subscription.next_search_at = now + TUNING.frame_delay / 2;
-        subscription.next_review_at = now + self.search.draw_delay(TUNING.short_period);
-        let Some((peer, max_load)) = choice else {
-            if improvement.is_some() {
-                return None;
-            } else if subscription.active_at.is_some() {
-                self.search.renew_offers(state, events, false);
-            }
-            return Some(subscription.next_search_at);
-        };
-        if is_working {
-            let share = f64::from(self.shares.get(stripe)) / f64::from(FULL_LOAD);
-            budget.charge_bytes(
-                (2.0 * share * state.progress.estimate_checkpoint_bytes() as f64) as u64,
-            );
-        }
+        let Some((peer, max_load)) = choice else { return Some(now + interval) };
         // The live lane may need its handshakes first.
         let deadline =
             now + timeout + 4 * state.peers.estimate_reply_time(peer) + state.estimate_jitter();
@@ -119,99 +130,100 @@ impl Feed {
         Some(deadline)
     }
 
-    /// Returns what would be better than a timely parent, if its review is due. Each failure leaves some mirrors
-    /// deeper or in another zone's tree, and each level adds delay.
-    fn find_improvement(&self, state: &State, stripe: Stripe) -> Option<Urgency> {
+    /// Returns what would be better than a timely parent. Each failure leaves some mirrors deeper,
+    /// in another zone's tree or on an authority's uplink.
+    fn find_improvement(&self, state: &State, stripe: Stripe) -> Option<Demand> {
         let (subscription, position) =
             (&self.subscriptions[stripe.index()], self.log.get_position(stripe));
-        let is_due = subscription.next_review_at <= state.now()
-            && subscription.is_working()
-            && subscription.late_number.is_none()
-            && position.end.next() >= state.progress.target
-            && !state.progress.is_lagging();
+        let is_due = position.end.next() >= state.progress.target && !state.progress.is_lagging();
         let parent = state.peers.get(subscription.get_parent_id().filter(|_| is_due)?)?;
-        let max_depth = position.depth.saturating_sub(parent.is_in_zone.into());
-        (max_depth > 0).then_some(Urgency::Shallower { max_depth, allows_root: !parent.is_in_zone })
+        let (max_tier, max_depth) = if !parent.is_in_zone {
+            (Tier::Authority, position.depth.saturating_add(1))
+        } else if !parent.id.is_authority() {
+            // One level is not worth a move.
+            (Tier::Mirror, position.depth.saturating_sub(2))
+        } else if !self.shares.is_home(state.node_id(), stripe) {
+            (Tier::Mirror, 2)
+        } else {
+            return None;
+        };
+        let request = FeedRequest { may_replace: false, ..self.create_request(state, stripe) };
+        let parent = Some(parent.id);
+        let tiers = Tier::Mirror..=max_tier;
+        Some(Demand { request, parent, tiers, allows_failed: false, max_depth, min_offer: None })
     }
 
-    fn create_demand(&mut self, state: &State, stripe: Stripe) -> Demand {
-        let (now, position) = (state.now(), self.log.get_position(stripe));
+    /// Returns the parents that the search in `stripe` accepts by now. The stripe's home relays go first, and
+    /// the other mirrors find them.
+    fn widen_search(&mut self, state: &State, events: &mut Events, stripe: Stripe) -> Demand {
+        let (now, request) = (state.now(), self.create_request(state, stripe));
         let has_children = self.relay.list_children(stripe).next().is_some();
-        let [required_at, overdue_at, gap_allowed_at] =
-            self.schedule_search(state, stripe, has_children);
-        let (subscription, is_busy) =
-            (&self.subscriptions[stripe.index()], self.is_link_busy(state));
-        let is_working = subscription.is_working();
-        let late_number = subscription.late_number.filter(|_| is_working);
-        let is_silent = subscription.compute_silence_time(Duration::ZERO) <= now;
-        // All descendants of a failure are late, and must not all turn to the authorities.
-        let is_root_child = position.depth <= 1;
-        let urgency = match late_number {
-            Some(_) if is_silent && !is_busy => Urgency::Required,
-            Some(_) if !is_busy => Urgency::Optional {
-                allows_busy: self.is_mostly_timely(state)
-                    && position.end.0 + 4 <= state.progress.target.0,
-                allows_root: is_root_child,
-                max_depth: TUNING.max_feed_depth,
-            },
-            _ if is_working => Urgency::Optional {
-                allows_busy: false,
-                allows_root: !is_busy,
-                max_depth: position.depth,
-            },
-            _ if now < required_at => Urgency::Deferred,
-            _ if now < overdue_at => Urgency::Required,
-            // A child that is replaced may have reads waiting, and this mirror has none yet.
-            _ => Urgency::Overdue {
-                may_preempt: !state.progress.is_lagging() && !is_busy
-                    || overdue_at + TUNING.request_expiry <= now,
-            },
+        let subscription = &mut self.subscriptions[stripe.index()];
+        let is_urgent =
+            subscription.active_at.is_some() && (!state.progress.is_lagging() || has_children);
+        let step = match is_urgent {
+            true => TUNING.frame_delay,
+            // A home relay needs that long to obtain its first frames.
+            false => {
+                TUNING.stripe_deadline
+                    + 2 * TUNING.frame_delay
+                    + 4 * estimate_root_round_trip(state)
+            }
         };
+        let [started_at, widened_at] = *subscription.search_times.get_or_insert_with(|| {
+            let is_home = self.shares.is_home(state.node_id(), stripe);
+            let delay = self.search.draw_delay(step) + step * u32::from(!is_home);
+            [now, now + delay * u32::from(!has_children)]
+        });
+        let is_delivering = subscription.parent.is_some() && !subscription.is_silent(state);
+        let is_overdue = widened_at + (3 * step).min(TUNING.probe_timeout) <= now;
+        let max_tier = match now.checked_sub(widened_at) {
+            None => Tier::Mirror,
+            Some(time) if time < TUNING.frame_delay => Tier::Authority,
+            Some(_) if is_delivering || !is_overdue => Tier::Remote,
+            // A child that is replaced may have reads waiting, and this mirror has none yet.
+            Some(time) if time < TUNING.request_expiry && state.progress.is_lagging() => {
+                Tier::Overloaded
+            }
+            Some(_) => Tier::Full,
+        };
+        // The whole subtree of a root's child would get deeper with it.
+        let is_top = request.position.is_some_and(|position| position.depth <= 1);
+        let min_tier = if is_top && max_tier == Tier::Authority { max_tier } else { Tier::Mirror };
+        renew_offers(state, events, started_at, |peer| match peer.id.is_authority() {
+            true => max_tier >= Tier::Authority,
+            false => peer.is_in_zone || max_tier >= Tier::Remote,
+        });
+        let parent = subscription.parent.as_ref();
+        let needed_after = parent.map(|parent| parent.position.end.max(self.admitted_through));
+        let min_end = needed_after.map(|number| number.next().min(state.progress.verified.number));
+        Demand {
+            request,
+            parent: parent.map(|parent| parent.id),
+            tiers: min_tier..=max_tier,
+            allows_failed: is_overdue,
+            max_depth: u8::MAX - 1,
+            min_offer: Some((started_at, min_end.unwrap_or_default())),
+        }
+    }
+
+    fn create_request(&self, state: &State, stripe: Stripe) -> FeedRequest {
+        let position = self.log.get_position(stripe);
+        let has_children = self.relay.list_children(stripe).next().is_some();
         // The children may need what this mirror has obtained otherwise.
         let end = position.end.min(state.progress.verified.number);
         let is_continuous =
             has_children && end.0 + RECENT_CHECKPOINT_COUNT / 2 >= self.admitted_through.0;
-        let needed_after = end.max(self.admitted_through);
-        // A parent that lacks the next checkpoint makes this mirror and its children fetch that.
-        let allows_gap = !is_working && (subscription.active_at.is_none() || gap_allowed_at <= now);
-        let request = FeedRequest {
-            after: subscription.active_at.map(|_| if is_continuous { end } else { needed_after }),
-            max_start: if allows_gap { CheckpointNumber(u64::MAX) } else { needed_after },
-            min_end: late_number.unwrap_or_default(),
-            position: has_children.then_some(position),
+        let after = if is_continuous { end } else { end.max(self.admitted_through) };
+        FeedRequest {
+            after: self.subscriptions[stripe.index()].active_at.map(|_| after),
+            // Even a leaf must not outrank its parent, whose ancestors could then subscribe to it.
+            position: Some(StripePosition {
+                depth: if has_children { position.depth } else { u8::MAX },
+                ..position
+            }),
             ..FeedRequest::new(stripe)
-        };
-        Demand { request, parent: subscription.get_parent_id(), urgency }
-    }
-
-    /// Returns when the search in `stripe` becomes required, when overdue, and when it accepts a gap. The
-    /// stripe's home relays go first, and the other mirrors find them.
-    fn schedule_search(
-        &mut self,
-        state: &State,
-        stripe: Stripe,
-        has_children: bool,
-    ) -> [Duration; 3] {
-        let is_busy = self.is_link_busy(state);
-        let subscription = &mut self.subscriptions[stripe.index()];
-        let step = match subscription.active_at {
-            None => TUNING.root_delay + 4 * estimate_root_round_trip(state),
-            Some(_) if is_busy && !has_children => 2 * TUNING.timeout_margin,
-            // Reads may be waiting for the stripe.
-            Some(_) => TUNING.frame_delay,
-        };
-        let is_root_child =
-            subscription.active_at.is_some() && self.log.get_position(stripe).depth <= 1;
-        let [required_at, overdue_at] = *subscription.search_stages.get_or_insert_with(|| {
-            let is_home = self.shares.is_home(state.node_id(), stripe);
-            let delay = self.search.draw_delay(step) + step * u32::from(!is_home);
-            let required_at = state.now() + delay * u32::from(!has_children && !is_root_child);
-            [
-                required_at,
-                required_at + (2 * step).clamp(TUNING.timeout_margin, TUNING.feed_timeout),
-            ]
-        });
-        [required_at, overdue_at, overdue_at + step]
+        }
     }
 }
 

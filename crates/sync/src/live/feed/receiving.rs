@@ -28,9 +28,14 @@ impl Feed {
         let (stripe, now) = (position.stripe, state.now());
         let subscription = &mut self.subscriptions[stripe.index()];
         if subscription.get_candidate() == Some(peer) {
-            subscription.replace_parent(state, events, &mut self.search);
+            if subscription.is_working(state) {
+                subscription.leave_parent(events, now);
+            } else {
+                subscription.replace_parent(state, events, &mut self.search);
+            }
             let own = &mut self.log.stripes[stripe.index()].position;
-            subscription.attach_candidate(position, position.start > own.end, now);
+            let review_at = now + self.search.draw_delay(TUNING.short_period);
+            subscription.attach_candidate(position, position.start > own.end, [now, review_at]);
             if self.relay.list_children(stripe).next().is_none() {
                 own.depth = position.depth.saturating_add(1);
             }
@@ -103,7 +108,7 @@ impl Feed {
     pub fn record_partial_message(&mut self, peer: NodeId, now: Duration) {
         for subscription in &mut self.subscriptions {
             if subscription.get_parent_id() == Some(peer) {
-                subscription.record_frame(now);
+                subscription.active_at = Some(now);
             }
         }
     }
@@ -136,11 +141,11 @@ impl Feed {
             let byte_count = state.config.update_padding.measure_frame(&frame.body);
             // The signature check of a small frame costs as much as this many bytes.
             parent.score.surplus_bytes += byte_count.max(TUNING.min_cost_bytes as usize / 8);
-            if parent.score.surplus_bytes > compute_pool_capacity(&state.config) {
+            if parent.score.surplus_bytes > compute_pool_capacity(state) {
                 self.replace_parent(state, events, peer);
                 return false;
             }
-            subscription.record_frame(now);
+            subscription.active_at = Some(now);
         } else if subscription.former_peers.get(&peer).is_none_or(|&(_, is_useful)| !is_useful) {
             return false;
         }
@@ -157,7 +162,7 @@ impl Feed {
         (peer, number): (NodeId, CheckpointNumber),
         frames: Vec<Arc<Signed<FeedFrame>>>,
     ) -> bool {
-        let Some(request) = self.refills.take_request(peer, number, state.now()) else {
+        let Some(request) = self.refills.take_request(peer, number) else {
             return false;
         };
         let mut missing = BTreeSet::from_iter(request.commitments.iter().copied());
@@ -181,10 +186,11 @@ impl Feed {
         }
         self.trial.record_refill(byte_count);
         // A peer must not keep this mirror asking by returning one small batch at a time.
+        let is_truncated = byte_count >= MAX_CHUNK_BYTES;
         self.refills.record_reply(
-            peer,
-            &request,
-            missing.is_empty() || byte_count >= MAX_CHUNK_BYTES,
+            (peer, &request),
+            |digest| !missing.contains(digest),
+            is_truncated,
         );
         true
     }
@@ -209,12 +215,17 @@ impl Feed {
         }
         let byte_count = self.log.add_frame(state, stripe, Frame::Signed(frame));
         self.trial.record_frame(byte_count);
-        self.link_use.record_frame(byte_count, state.now());
+        self.burst.record_frame(byte_count, state.now());
     }
 
     /// Tells whether the parent in the first stripe has yet to push checkpoint `number`.
     pub fn is_push_pending(&self, number: CheckpointNumber) -> bool {
         self.get_first_parent().is_some() && self.pushed_through < number
+    }
+
+    /// Tells whether the parent in the first stripe has stopped sending.
+    pub fn is_first_parent_silent(&self, state: &State) -> bool {
+        self.subscriptions[Stripe::FIRST.index()].is_silent(state)
     }
 
     /// Notes that the parent in the first stripe has pushed the manifests through `number`.
@@ -231,11 +242,19 @@ impl Feed {
     fn remove_upstream(&mut self, state: &State, stripe: Stripe, peer: NodeId) -> bool {
         let subscription = &mut self.subscriptions[stripe.index()];
         if subscription.request.take_if(|(id, _)| *id == peer).is_some() {
-            subscription.next_search_at = state.now();
+            if subscription.search_times.is_some() {
+                subscription.next_search_at = state.now();
+            }
             return true;
         }
-        subscription.get_parent_id() == Some(peer)
-            && subscription.remove_parent(state.now()).is_some()
+        let (is_parent, is_starting) =
+            (subscription.get_parent_id() == Some(peer), subscription.is_starting(state));
+        if is_parent {
+            subscription.remove_parent(state.now());
+            // Chunks still supply the checkpoints, so no replay is needed.
+            subscription.active_at.take_if(|_| is_starting);
+        }
+        is_parent
     }
 
     /// Passes the parent's position on to the log, as far as the known checkpoints make it plausible.

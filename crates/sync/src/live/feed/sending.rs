@@ -172,12 +172,11 @@ impl Feed {
         events: &mut Events,
         is_halted: bool,
     ) -> Option<Duration> {
-        if is_halted || !is_relay(state) {
+        if is_halted || self.is_suspended || !is_relay(state) {
             self.relay.release_children(events);
         }
         self.close_frames(state, state.now());
-        let is_timely = self.is_mostly_timely(state) && !self.link_use.is_bursting(state);
-        self.relay.review_load(state, events, &self.shares, is_timely);
+        self.relay.review_load(state, events, &self.shares, self.burst.measure_pace(state));
         self.relay.advance(state, events, &mut self.log, &self.shares);
         self.log.evict_entries(state);
         self.framer.find_deadline()
@@ -193,8 +192,8 @@ impl Feed {
     /// takes none, since its new parent may be about to subscribe to it.
     fn find_relayed_position(&self, state: &State, stripe: Stripe) -> Option<StripePosition> {
         let subscription = &self.subscriptions[stripe.index()];
-        let has_source =
-            state.is_authority() || subscription.is_working() && subscription.request.is_none();
+        let has_source = state.is_authority()
+            || subscription.is_working(state) && subscription.request.is_none();
         let position = self.log.get_position(stripe);
         (has_source && is_relay(state) && self.shares.get(stripe) > 0).then_some(position)
     }
