@@ -55,6 +55,24 @@ Each figure is a mean or a range over two to four seeds, on the code of that mom
 | Waiting for offers of checkpoints that precede the subscription | Each took 400 ms in turn, and held up the chunks of all later ones at the end of a herd's catch-up. |
 | A first search that widens after 300 ms instead of 400 | The last of a herd of 30 took 23.1 s, over its test's limit of 22.2. That is within the spread between seeds, so restoring 400 ms proves nothing. |
 
+## Removing mechanisms
+
+Each was switched off alone in the final code, and 34 simulated tests of overloads, floods, thin uplinks and resumption were run once. All pass with none switched off.
+The sweep's seeds 283 and 323 also fail after unrelated changes of timing, so they prove little.
+
+| without | failing tests |
+|---|---|
+| `serve/live_delay.rs` | 6: a burst, seed 283, the survivors of a flood, and three on the window and the minimum rate |
+| the relay's review of its load | 4: a burst, thin uplinks, seeds 283 and 323 |
+| `trial.rs` | 2: a burst with slow checkpoints, seed 283 |
+| `late.rs` | 2: its own |
+| `serve/spare_uplink.rs` | 1: seed 323. The bound on catching up also counts on it, in tests that were not run. |
+| a lagging relay that keeps its children | 1: seed 283 |
+| `burst.rs`, for refills and scores | none |
+| moves from a timely parent | none. They are what frees the authorities' uplinks, which no test requires. |
+
+None was removed for this. `burst.rs`, `late.rs` and the lagging relay are the next candidates, to be judged over several seeds.
+
 ## What remains
 
 - `sync` has 28 settings, where `c8a83d6` had 57. But `live/` has not shrunk, and still has about 4,200 lines.
