@@ -138,7 +138,6 @@ fn herd_catches_up_while_every_process_waits_for_a_core() {
 }
 
 #[test]
-#[should_panic(expected = "missed targets")]
 fn herd_meets_every_target_while_every_process_waits_for_a_core() {
     assert_figures(&HERD_SHORT_OF_CPU, &FIGURES_SHORT_OF_CPU);
 }

@@ -230,6 +230,14 @@ impl Progress {
         self.deficit.saturating_sub(threshold).div_duration_f64(3 * threshold)
     }
 
+    /// Tells whether reads are failing or about to, other than during a catch-up or at its end.
+    pub fn is_falling_behind(&self) -> bool {
+        let lag = self.target.0 - self.stored.number.0;
+        self.mode != Mode::CatchingUp
+            && self.horizon == TUNING.feed_horizon
+            && lag as f64 > TUNING.probe_timeout.div_duration_f64(CUT_INTERVAL) / 2.0
+    }
+
     pub fn is_lagging(&self) -> bool {
         self.mode != Mode::Live
     }

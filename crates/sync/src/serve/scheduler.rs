@@ -52,6 +52,8 @@ pub(crate) struct UploadScheduler {
     min_rate_due_at: Duration,
     /// When the replies for which reads wait will have used up their exemption from the window.
     exempt_until: Duration,
+    /// Until then, see [`Self::is_shed`].
+    shedding_until: Duration,
 }
 
 impl UploadScheduler {
@@ -73,6 +75,7 @@ impl UploadScheduler {
             is_feed_congested: false,
             min_rate_due_at: Duration::ZERO,
             exempt_until: Duration::ZERO,
+            shedding_until: Duration::ZERO,
         }
     }
 
@@ -119,11 +122,30 @@ impl UploadScheduler {
         let is_live = is_live || weight > TUNING.min_weight && self.exempt_request(state, &request);
         let queue = if is_live { &mut self.live_queue } else { &mut self.queue };
         let Err(request) = queue.push(flow, cost, request) else { return true };
-        // Pulls are too large for the control lane, and their sender has a timeout.
-        if !matches!(request, DataRequest::Updates { .. }) {
-            events.send_message(peer, SyncMessage::Busy(request));
-        }
+        send_busy(events, peer, request);
         false
+    }
+
+    /// Answers a queued `request` with `Busy`, and lets `peer` repeat it.
+    fn decline_request(&mut self, events: &mut Events, peer: NodeId, request: DataRequest) {
+        if let (DataRequest::Window { .. }, Some(client)) = (&request, self.clients.get_mut(&peer))
+        {
+            client.history.record_cancellation();
+        }
+        send_busy(events, peer, request);
+    }
+
+    /// A mirror that falls behind for lack of CPU time serves neither floods nor other mirrors' catch-ups,
+    /// which have other sources. An authority may have none.
+    fn is_shed(&self, state: &State, peer: NodeId, request: &DataRequest) -> bool {
+        let is_old = |number: CheckpointNumber| {
+            number.0.saturating_add(TUNING.feed_horizon) < state.progress.stored.number.0
+        };
+        state.now() < self.shedding_until
+            && !peer.is_authority()
+            && (self.is_flooding(peer, state.now())
+                || matches!(request, DataRequest::SnapshotPart { .. })
+                || request.get_history_checkpoint().is_some_and(is_old))
     }
 
     /// Returns whether `request` bypasses the window because its sender's reads wait for it. A window
@@ -161,12 +183,7 @@ impl UploadScheduler {
         let request_count = self.queue.count_items(&flow);
         self.queue.retain(&flow, |queued| *queued != request);
         if self.queue.count_items(&flow) < request_count {
-            if let (DataRequest::Window { .. }, Some(client)) =
-                (&request, self.clients.get_mut(&peer))
-            {
-                client.history.record_cancellation();
-            }
-            events.send_message(peer, SyncMessage::Busy(request));
+            self.decline_request(events, peer, request);
         }
     }
 
@@ -208,11 +225,18 @@ impl UploadScheduler {
     ) -> (Vec<(ReplyTicket, DataRequest)>, Option<Duration>) {
         let (now, mut started) = (state.clock.reading.monotonic, Vec::new());
         let mut deadline = self.window.advance(state, events, live_peers, self.feed_rate);
+        if !state.is_authority() && state.clock.is_starved() && state.progress.is_falling_behind() {
+            self.shedding_until = state.now() + TUNING.short_period;
+        }
         let mut run = None;
         while let Some((flow, request, is_paced)) = run
             .and_then(|run| self.continue_run(state, run))
             .or_else(|| self.dequeue_request(state, &mut deadline))
         {
+            if self.is_shed(state, flow.peer, &request) {
+                self.decline_request(events, flow.peer, request);
+                continue;
+            }
             run = match request {
                 DataRequest::Chunk(position) if is_paced => Some((flow, position)),
                 _ => None,
@@ -411,6 +435,13 @@ impl ReplyTicket {
     }
 }
 
+fn send_busy(events: &mut Events, peer: NodeId, request: DataRequest) {
+    // Pulls are too large for the control lane, and their sender has a timeout.
+    if !matches!(request, DataRequest::Updates { .. }) {
+        events.send_message(peer, SyncMessage::Busy(request));
+    }
+}
+
 /// Archive reads have their own limit, so that they delay no other reply. They wait for a network, like a
 /// download, and may fill a deep pipeline.
 fn list_job_limits() -> [usize; 2] {
@@ -471,7 +502,7 @@ fn estimate_reply_bytes(request: &DataRequest, progress: &Progress) -> u64 {
 
 #[cfg(test)]
 mod tests {
-    use quorumsync_types::{AuthorityIndex, MirrorId, testing::TestLedger};
+    use quorumsync_types::{AuthorityIndex, CheckpointHeader, MirrorId, testing::TestLedger};
     use rand::SeedableRng;
 
     use super::*;
@@ -498,6 +529,37 @@ mod tests {
             }
         }
         assert_eq!(counts, [8, 32]);
+    }
+
+    #[test]
+    fn starved_mirror_that_falls_behind_declines_only_catch_ups_of_mirrors() {
+        for (is_starved, lag, expected_count) in [(false, 4, 3), (true, 1, 3), (true, 4, 2)] {
+            let (mut state, mut events) = (create_state(&[]), Events::default());
+            let number = CheckpointNumber(1000);
+            state.progress.record_stored(CheckpointHeader { number, ..state.progress.stored });
+            state.progress.raise_target(CheckpointNumber(number.0 + lag));
+            state.clock.reading.monotonic = Duration::from_secs(10);
+            state.clock.resumed_at = state.now() * u32::from(is_starved);
+            let mut scheduler = UploadScheduler::new(&state.config, ChaCha8Rng::seed_from_u64(0));
+            let create_request =
+                |first| DataRequest::Window { first: CheckpointNumber(first), length: 1 };
+            let peers: [NodeId; 3] =
+                [MirrorId(1).into(), MirrorId(2).into(), AuthorityIndex(0).into()];
+            for (peer, first) in peers.into_iter().zip([1, 990, 1]) {
+                scheduler.enqueue_request(
+                    &state,
+                    &mut events,
+                    (peer, false),
+                    create_request(first),
+                );
+            }
+            let started = scheduler.advance(&state, &mut events, Vec::new()).0;
+            assert_eq!(started.len(), expected_count, "starved {is_starved}, lag {lag}");
+            let is_declined = events.actions.iter().any(|action| {
+                matches!(action, Action::Send(peer, Message::Sync(SyncMessage::Busy(_))) if *peer == peers[0])
+            });
+            assert_eq!(is_declined, expected_count == 2);
+        }
     }
 
     #[test]
