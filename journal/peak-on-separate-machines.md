@@ -140,3 +140,7 @@ The slowest samples at 100,000 were the same in both runs: the client library se
 | returning mirrors' first answer: half, last | 8.1, 10.0 s | 8.1, 14.1 s | 8.5, 14.3 s | 10 s |
 
 **The last returning mirrors became slower,** although all have 99% of their bytes after 7.6 s, and some fail reads again later. That is not traced. [The herd at the peak](hard-cases-on-separate-machines.md) has its own entry.
+
+## The landed build
+
+**The question.** The last run had an unfinished feed, and the client's fix came after it. Do the results hold for the code as it is, and is visibility p99 at 100,000/s now within 1 s? The same 105 machines and two scenarios answer that.
