@@ -58,6 +58,11 @@ It sent 20% more than it received, and needed 3.2 s from the last 1% of the byte
 **Across 200 ms** the survivors answered every read. The herd received its first update after 3.1 s, and used 53% of its link on average; all of its threads slept 40% of the time. It relapsed 120 times.
 The last mirror lost 1.4 of its 3 cores to its host.
 
+### With shedding
+
+**The question.** The landed feed makes no futile refills, and a starved mirror that falls behind now declines catch-ups. Only a unit test has seen the latter, since the simulator has no tunnel that competes for the cores.
+Do the survivors now keep up? The short zone outage on the same 192 machines answers that, and tells what the next full-size herd would show.
+
 ## A herd at the peak, across a change of the committee
 
 `scenarios/scale/peak-herd-189.toml` ran on the [machines of the peak](peak-on-separate-machines.md) and 84 more, with that entry's paced build. 100 mirrors on four cores return after 180 s.
@@ -91,7 +96,20 @@ The state machine's thread grows fastest, and it is the one part that cannot use
 **The question.** What do replayed commitments cost 40 authorities at the full rate, and how long does one distant mirror with two sources need? On one machine both have missed their limits at times, and a lack of CPU could never
 be excluded as the cause. `scenarios/scale/replay-and-reconciliation-54.toml` needs 54 machines with 224 cores.
 
+It ran with the paced build of [the peak](peak-on-separate-machines.md), and violated no promise.
+
+| | result | target |
+|---|---|---|
+| saved/s under replay at 1 and 10 times the fair rate, over the control | 1.001, 1.003 | at least 0.95 |
+| the slowest of six returning mirrors then, over the control's 13.3 s | 0.92, 0.96 | at most 1.05 |
+| 12 million updates behind, two sources 50 ms away | **54.0 s**, with no byte from an authority | 60 s |
+| longest gap in progress while the largest sketches fail; on mirrors that are not attacked | **0.97 s**; 0.30 s | 0.5 s, missed |
+
+So replay costs nothing measurable at this size. A mirror whose only roots all send junk pauses 0.67 s longer than the others; that is not traced.
+
 ## Fifteen minutes of attacks on the leaders
 
 **The question.** Does visibility p99 stay within 1.2 s in three zones, at the full rate, under the worst known attack? The simulator has no CPU costs, and one machine cannot run 40 authorities at this rate without adding its own delay.
 `scenarios/latency/long-attack-48.toml` needs 48 machines of 4 cores.
+
+It passed with the same build: visibility p99 was **1.17 s** over the 15 minutes, and 1.16 s during the 12 minutes of `evade_complaints`. The slowest update took 3.6 s, and `current` reads 123 ms at p99. The margin is 30 ms, in one run.
