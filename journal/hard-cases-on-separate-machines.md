@@ -58,10 +58,10 @@ It sent 20% more than it received, and needed 3.2 s from the last 1% of the byte
 **Across 200 ms** the survivors answered every read. The herd received its first update after 3.1 s, and used 53% of its link on average; all of its threads slept 40% of the time. It relapsed 120 times.
 The last mirror lost 1.4 of its 3 cores to its host.
 
-### With shedding
+### Still open
 
-**The question.** The landed feed makes no futile refills, and a starved mirror that falls behind now declines catch-ups. Only a unit test has seen the latter, since the simulator has no tunnel that competes for the cores.
-Do the survivors now keep up? The short zone outage on the same 192 machines answers that, and tells what the next full-size herd would show.
+The landed feed makes no futile refills, and a starved mirror that falls behind now declines catch-ups. Only a unit test has seen the latter, since the simulator has no tunnel that competes for the cores.
+Whether the survivors now keep up has not been measured.
 
 ## A herd at the peak, across a change of the committee
 

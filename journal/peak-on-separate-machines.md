@@ -144,3 +144,15 @@ The slowest samples at 100,000 were the same in both runs: the client library se
 ## The landed build
 
 **The question.** The last run had an unfinished feed, and the client's fix came after it. Do the results hold for the code as it is, and is visibility p99 at 100,000/s now within 1 s? The same 105 machines and two scenarios answer that.
+
+At 9971d43c, with no violated promise:
+
+| offered updates/s | 20,000 | 60,000 | 100,000 | 125,000 | 150,000 | 190,000 |
+|---|---|---|---|---|---|---|
+| saved/s | 19,900 | 59,900 | 99,200 | 127,000 | **151,400** | 140,800 |
+| `current` reads answered | 100% | 100% | 100% | 100% | 100% | 100% |
+| visibility p99, s | 0.65 | 0.68 | **0.80** | | | |
+
+The ramp's one miss is its goodput at 190,000, which fell 7% below that at 150,000. **`peak-105.toml` passed for the first time.** Visibility p99 after the jump was 0.78 s. Survivors answered every read, and were behind for at most 0.83 s.
+The returning mirrors were current after 8.2, 9.0 and 9.6 s at half, 90% and last, against 10 s. The ledger saved 99,800/s before the authorities' pause and 100,600 after it.
+These were other machines than in the run before, so part of the gain may be theirs.
