@@ -5,5 +5,6 @@
 **Cause.** An authority compared `created_at_ms` with its certified time, which is 0 until then. The change seemed to come from the future.
 
 **Fix.** It takes the later of that time and its newest finalized cut's, which begins at the timestamp of genesis.
+That was not enough for a genesis that is over 10 minutes old, and the same test failed again. Until the first certificate, the local clock now stands in for the certified time.
 
-**Test.** `change_that_precedes_the_first_checkpoint_stays_pending`.
+**Tests.** `change_that_precedes_the_first_checkpoint_stays_pending` and `change_that_precedes_the_first_checkpoint_of_an_old_genesis_is_accepted`.

@@ -92,7 +92,7 @@ impl EraChanges {
         if !context.is_listed(context.index) {
             return reject("authority", format!("{} is not listed in era {era}", context.index));
         }
-        change.check_time(get_ledger_time_ms(replica))?;
+        change.check_time(get_ledger_time_ms(context, replica))?;
         match self.pending.as_ref().map(|pending| &pending.approved.change) {
             Some(pending)
                 if (pending.created_at_ms, pending.to_approval().0)
@@ -122,7 +122,7 @@ impl EraChanges {
 
     /// Repeats the pending change to one peer, and this authority's readiness to the leaders.
     pub fn retry_change(&mut self, context: &mut Context, replica: &Replica, recovery: &Recovery) {
-        let time_ms = get_ledger_time_ms(replica);
+        let time_ms = get_ledger_time_ms(context, replica);
         self.pending.take_if(|pending| pending.approved.change.check_time(time_ms).is_err());
         let Some(pending) = &mut self.pending else { return };
         if let Some(recipient) =
@@ -187,7 +187,12 @@ impl EraChanges {
     }
 }
 
-/// Until the first certificate, only the head has a time: that of genesis.
-fn get_ledger_time_ms(replica: &Replica) -> u64 {
-    replica.heights.certified_time_ms.max(replica.chain.get_head().timestamp_ms)
+/// Until the first certificate, the ledger's time is that of genesis, which may be long past. The
+/// local clock then predicts the first cut's time. The closing cut is checked against its own time.
+fn get_ledger_time_ms(context: &Context, replica: &Replica) -> u64 {
+    let time_ms = match replica.heights.certified_time_ms {
+        0 => context.now.unix_ms,
+        certified_time_ms => certified_time_ms,
+    };
+    time_ms.max(replica.chain.get_head().timestamp_ms)
 }

@@ -180,6 +180,18 @@ fn change_that_precedes_the_first_checkpoint_stays_pending() {
 }
 
 #[test]
+fn change_that_precedes_the_first_checkpoint_of_an_old_genesis_is_accepted() {
+    let mut node = Node::new();
+    node.disk = Default::default();
+    let mut node = node.restart();
+    node.now.unix_ms += 3_600_000;
+    let ledger = node.peers.ledger.clone();
+    let next = ledger.describe_era(&[0, 1, 2], &[]);
+    let approved = ledger.approve_change(TestLedger::create_change(next, node.now.unix_ms));
+    assert_eq!(node.machine.handle_era_change(node.now, approved), Ok(()));
+}
+
+#[test]
 fn change_without_a_quorum_of_approvals_is_an_incident_and_is_not_passed_on() {
     let mut node = Node::new();
     let mut approved = approve_era(&node.peers, node.peers.ledger.describe_era(&[1], &[]));
