@@ -63,6 +63,11 @@ The last mirror lost 1.4 of its 3 cores to its host.
 The landed feed makes no futile refills, and a starved mirror that falls behind now declines catch-ups. Only a unit test has seen the latter, since the simulator has no tunnel that competes for the cores.
 Whether the survivors now keep up has not been measured.
 
+### With the landed feed, and imports on an idle link
+
+**The questions.** Do starved survivors keep up once they decline catch-ups? And were imports the limit of both herds, so that letting an idle link import more removes the slow start and the plateau?
+Both effects appeared only on real machines. The same two scenarios on the same 192 machines answer them.
+
 ## A herd at the peak, across a change of the committee
 
 `scenarios/scale/peak-herd-189.toml` ran on the [machines of the peak](peak-on-separate-machines.md) and 84 more, with that entry's paced build. 100 mirrors on four cores return after 180 s.

@@ -54,3 +54,8 @@ The scenario's machines follow from these figures, with an estimate for the netw
 A throwaway patch pointed 2,000 mirror addresses at 40 real processes, through both restarts. Host 0 then used 1.2 cores, 10,058 descriptors and 466 MiB, checked 297,044 answers, and wrote 14 MB of reports.
 
 Capping each machine instead of each mirror would save the proxy. But mirrors on one machine would then trade without any limit, and the floor would mean nothing.
+
+## On separate machines
+
+**The question.** Do 1,000 real mirrors return within 1.15 times the floor + 2 s, and all 2,000 within 10 s of a joint restart, and which term grows fastest? The simulator encrypts nothing and opens no sockets, and
+2,000 processes need about 600 cores. `scenarios/scale/herd-2000.toml` packs them on 153 machines with 1,024 cores.
