@@ -139,3 +139,8 @@ Garbage cannot be proved, so nobody is banned, and every retry wastes the receiv
   either role, and every mirror follows one outside its zone. The changes were not measured apart.
 - The scrub started a new pass only if no checkpoint had arrived since its last step, which never
   happens on a live ledger. Runs under random faults found damaged chunks that stayed unrepaired.
+
+## The benchmark's digest-list variant
+
+`bench reconcile` once forced a digest list by answering a request for a sketch with one. Since a mirror may ask several peers in turn, it accepts only the kind of summary that it requested.
+So that variant timed a timeout and then chunks, and was removed. Commit c8a83d6 has it, and [past-runs.md](past-runs.md#reconciliation) its figures.

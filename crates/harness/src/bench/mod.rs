@@ -31,7 +31,7 @@ pub enum Benchmark {
     Probes(probes::ProbesArguments),
     /// Measure the rate at which one mirror serves verified `current` reads.
     ProvedReads(proved_reads::ProvedReadsArguments),
-    /// Compare an IBLT, a digest list and chunks over the size of a mirror's gap.
+    /// Compare reconciliation with chunks over the size of a mirror's gap.
     Reconcile(ReconcileArguments),
 }
 

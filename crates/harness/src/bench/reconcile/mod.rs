@@ -71,10 +71,8 @@ enum GapKind {
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
 enum Method {
-    /// The mirror chooses; its choice is an IBLT wherever one can decode.
+    /// The mirror chooses: an IBLT wherever one can decode, then a digest list, then chunks.
     Product,
-    /// The source answers a request for a sketch with all digests.
-    DigestList,
     /// The source sends no feed.
     Chunks,
     /// The source corrupts its sketches and digest lists.
@@ -84,10 +82,8 @@ enum Method {
 impl GapKind {
     fn list_methods(self) -> &'static [Method] {
         match self {
-            Self::Lost => {
-                &[Method::Product, Method::DigestList, Method::Chunks, Method::HostileSketch]
-            }
-            Self::Replaced => &[Method::Product, Method::DigestList, Method::Chunks],
+            Self::Lost => &[Method::Product, Method::Chunks, Method::HostileSketch],
+            Self::Replaced => &[Method::Product, Method::Chunks],
             // With no guess to correct, a summary only adds bytes to those of the chunks.
             Self::Missing => &[Method::Product],
         }

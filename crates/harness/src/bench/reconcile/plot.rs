@@ -6,9 +6,8 @@ use plotters::prelude::*;
 
 use super::{GapKind, Measurement, Method, ResultRow};
 
-const SERIES: [(GapKind, Method, &str, RGBColor); 4] = [
+const SERIES: [(GapKind, Method, &str, RGBColor); 3] = [
     (GapKind::Lost, Method::Chunks, "lost updates: chunks", RGBColor(130, 130, 130)),
-    (GapKind::Lost, Method::DigestList, "lost updates: digest list", RGBColor(230, 159, 0)),
     (
         GapKind::Lost,
         Method::Product,

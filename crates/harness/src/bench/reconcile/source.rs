@@ -16,8 +16,8 @@ use quorumsync_storage::{
 };
 use quorumsync_transport::{Inbound, Outbound, Transport, TransportConfig};
 use quorumsync_types::{
-    AuthorityIndex, CheckpointNumber, DataRequest, Lease, Message, NetworkEvent, NodeId, PollReply,
-    SyncMessage, encoded_len,
+    AuthorityIndex, CheckpointNumber, Lease, Message, NetworkEvent, NodeId, PollReply, SyncMessage,
+    encoded_len,
 };
 use tokio::task::JoinSet;
 
@@ -120,25 +120,13 @@ struct Filter {
 }
 
 impl Inbound for Filter {
-    fn deliver(&self, mut event: NetworkEvent) {
-        if let NetworkEvent::Received(envelope) = &mut event {
+    fn deliver(&self, event: NetworkEvent) {
+        if let NetworkEvent::Received(envelope) = &event {
             self.byte_count.fetch_add(envelope.byte_count, Ordering::Relaxed);
-            match envelope.message {
-                Message::Probe { nonce } => {
-                    let reply = Message::ProbeReply {
-                        nonce,
-                        height: self.store.get_stored_through(),
-                        prefers_relays: false,
-                    };
-                    return self.send(envelope.sender, reply, Lease::default());
-                }
-                Message::Sync(SyncMessage::Request(DataRequest::Sketch { checkpoint, .. }))
-                    if self.method == Method::DigestList =>
-                {
-                    envelope.message =
-                        Message::Sync(SyncMessage::Request(DataRequest::DigestList { checkpoint }));
-                }
-                _ => {}
+            if let Message::Probe { nonce } = envelope.message {
+                let height = self.store.get_stored_through();
+                let reply = Message::ProbeReply { nonce, height, prefers_relays: false };
+                return self.send(envelope.sender, reply, Lease::default());
             }
         }
         // This fails only after the source has been dropped.
