@@ -173,12 +173,11 @@ fn draw_behaviors(plan: &Plan, node: NodeId) -> Vec<BehaviorWindow> {
         behaviors.extend(Behavior::OF_RELAYS.choose(&mut rng));
     }
     let draw_window = |&behavior| BehaviorWindow {
-        behavior,
         from_s: plan.heal_time.as_secs_f64() * rng.random_range(-1.0..1.0f64).max(0.0),
-        until_s: f64::INFINITY,
-        await_turn: false,
+
         share: if rng.random_bool(0.7) { 1.0 } else { rng.random_range(0.1..1.0) },
         rate_multiple: if rng.random_bool(0.8) { 1.0 } else { 3.0 },
+        ..BehaviorWindow::new(behavior)
     };
     behaviors.into_iter().map(draw_window).collect()
 }

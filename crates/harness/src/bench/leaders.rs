@@ -68,12 +68,8 @@ pub struct LeadersArguments {
 pub fn run_leaders(arguments: &LeadersArguments) -> Result<()> {
     enable_logging(arguments.log.as_deref())?;
     let create_window = |(&behavior, index): (_, u32)| BehaviorWindow {
-        behavior,
         from_s: ATTACK_START_S as f64 + f64::from(index * u32::from(arguments.stagger_ms)) / 1000.0,
-        until_s: f64::INFINITY,
-        await_turn: false,
-        share: 1.0,
-        rate_multiple: 1.0,
+        ..BehaviorWindow::new(behavior)
     };
     let windows: Vec<_> = arguments.behaviors.iter().zip(0..).map(create_window).collect();
     let plan = create_plan(arguments);

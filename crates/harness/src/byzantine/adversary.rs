@@ -101,14 +101,7 @@ impl Adversary {
     /// Returns an adversary that only applies the fault that `switch` selects.
     pub fn with_fixed_fault(context: InterceptorContext, switch: FaultSwitch) -> Self {
         // The behavior only labels action counts, of which a fixed fault has none.
-        let window = BehaviorWindow {
-            behavior: Behavior::Silent,
-            from_s: 0.0,
-            until_s: f64::INFINITY,
-            await_turn: false,
-            share: 1.0,
-            rate_multiple: 1.0,
-        };
+        let window = BehaviorWindow::new(Behavior::Silent);
         let mut adversary = Self::for_simulation(context, Vec::new(), Vec::new());
         adversary.attacks.push((window, Box::new(switch)));
         adversary

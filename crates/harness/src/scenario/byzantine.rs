@@ -133,6 +133,18 @@ pub struct BehaviorWindow {
 }
 
 impl BehaviorWindow {
+    /// Applies `behavior` to every message of the whole run, at the fair rate.
+    pub fn new(behavior: Behavior) -> Self {
+        Self {
+            behavior,
+            from_s: 0.0,
+            until_s: f64::INFINITY,
+            await_turn: false,
+            share: 1.0,
+            rate_multiple: 1.0,
+        }
+    }
+
     pub fn contains(&self, time_s: f64) -> bool {
         !self.await_turn && (self.from_s..self.until_s).contains(&time_s)
     }

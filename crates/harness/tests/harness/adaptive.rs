@@ -26,14 +26,7 @@ struct Attacker {
 impl Attacker {
     fn new(behavior: Behavior) -> Self {
         let ledger = TestLedger::new(1, 4, 16);
-        let window = BehaviorWindow {
-            behavior,
-            from_s: 0.0,
-            until_s: f64::INFINITY,
-            await_turn: false,
-            share: 1.0,
-            rate_multiple: 1.0,
-        };
+        let window = BehaviorWindow::new(behavior);
         let mut adversary = Adversary::new(AdversaryConfig {
             codec: Default::default(),
             node: MIRROR_1,

@@ -93,14 +93,7 @@ impl Attacker {
 }
 
 fn create_window(behavior: Behavior) -> BehaviorWindow {
-    BehaviorWindow {
-        behavior,
-        from_s: 1.0,
-        until_s: 10.0,
-        await_turn: false,
-        share: 1.0,
-        rate_multiple: 1.0,
-    }
+    BehaviorWindow { from_s: 1.0, until_s: 10.0, ..BehaviorWindow::new(behavior) }
 }
 
 #[test]

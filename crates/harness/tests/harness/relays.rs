@@ -30,9 +30,7 @@ fn create_plan(faulty_count: usize) -> Plan {
 }
 
 fn simulate_behavior(plan: &Plan, behavior: Behavior) -> Report {
-    let (from_s, until_s, rate_multiple) = (0.0, f64::INFINITY, 3.0);
-    let window =
-        BehaviorWindow { behavior, from_s, until_s, await_turn: false, share: 1.0, rate_multiple };
+    let window = BehaviorWindow { rate_multiple: 3.0, ..BehaviorWindow::new(behavior) };
     simulate_behaviors(plan, |_| vec![window])
 }
 

@@ -167,14 +167,7 @@ fn assert_current_under_attack(behaviors: &[Behavior]) {
         host.plan.link_bytes_per_second = (4.0 * LIVE_BYTES_PER_SECOND) as u64;
     }
     let colluders = Vec::from_iter(faulty_hosts.iter().map(|&host| plan.hosts[host].plan.node));
-    let windows = Vec::from_iter(behaviors.iter().map(|&behavior| BehaviorWindow {
-        behavior,
-        from_s: 0.0,
-        until_s: f64::INFINITY,
-        await_turn: false,
-        share: 1.0,
-        rate_multiple: 1.0,
-    }));
+    let windows = Vec::from_iter(behaviors.iter().copied().map(BehaviorWindow::new));
     let reports = run_herd_simulation(&plan, &|context| {
         Box::new(Adversary::for_simulation(context, windows.clone(), colluders.clone()))
     });

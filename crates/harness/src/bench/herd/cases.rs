@@ -202,17 +202,13 @@ impl HerdCase {
             _ => vec![Drip, WrongBytes],
         };
         let create_window = |behavior| BehaviorWindow {
-            behavior,
             // Earlier wrong data would get its node banned before the mirrors return.
             from_s: if matches!(behavior, Drip | TakeFeedSlots) {
                 0.0
             } else {
                 HERD_WARM_UP.as_secs_f64()
             },
-            until_s: f64::INFINITY,
-            await_turn: false,
-            share: 1.0,
-            rate_multiple: 1.0,
+            ..BehaviorWindow::new(behavior)
         };
         behaviors.into_iter().map(create_window).collect()
     }
