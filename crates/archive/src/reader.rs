@@ -57,10 +57,15 @@ impl ArchiveReader {
 
     /// Fails if the marker names another ledger or format. Without one, certificates decide alone.
     pub fn check_marker(&self) -> Result<()> {
-        match Marker::read(&self.objects, self.eras.ledger_id()) {
+        match self.require_marker() {
             Err(error) if !error.is_data_loss() => Err(error),
             _ => Ok(()),
         }
+    }
+
+    /// Also fails without a marker. Every object of a detached volume is missing, and none is lost.
+    pub fn require_marker(&self) -> Result<()> {
+        Marker::read(&self.objects, self.eras.ledger_id()).map(drop)
     }
 
     /// Adds the archive's later eras to this reader's table. Their checkpoints do not verify without that.

@@ -282,3 +282,39 @@ async fn pruned_mirror_answers_from_its_archive_like_one_with_all_history() {
     assert_eq!(after.client_errors, before.client_errors + 1);
     assert!(after.request_time_us > before.request_time_us);
 }
+
+#[tokio::test]
+async fn pruned_reads_are_unavailable_exactly_while_the_archive_is() {
+    let (ledger, processes, path) = start_pruned_and_full_mirror().await;
+    let client = Client::new(&ledger.genesis, vec![processes.urls[&AUTHORITY].clone()]).unwrap();
+    let id = UpdateId { expires_at_ms: read_unix_ms() + MAX_TTL_MS, payer: AccountId(1), nonce: 0 };
+    let update = ledger.sign_update(id, create_transfer(2, 1), &[]);
+    let number = client.submit(&[update]).await.remove(0).unwrap().checkpoint;
+    wait_until_pruned(&processes, &[MIRROR], CheckpointNumber(number.0 + 2)).await;
+    wait_for_status(&processes.urls[&MIRROR], |status| {
+        let has_snapshot = |archive: &ArchiveStatus| archive.counters.snapshots_written > 0;
+        status.watermark > Some(number) && status.archive.as_ref().is_some_and(has_snapshot)
+    })
+    .await;
+    let assert_status_codes = async |expected: u16| {
+        for route in [
+            format!("/v1/accounts/1/balance?as_of={number}"),
+            format!("/v1/checkpoints/{number}/chunks/0"),
+            format!("/v1/updates/{id}?as_of={number}"),
+            "/v1/accounts/1/history?at_least=1&order=asc".into(),
+        ] {
+            let status_code = fetch_status_code(&processes.urls[&MIRROR], &route).await;
+            assert_eq!(status_code, Some(expected), "{route}");
+        }
+    };
+
+    let detached_path = path.with_extension("detached");
+    fs::rename(&path, &detached_path).unwrap();
+    assert_status_codes(503).await;
+    // With a file in place of the directory, accesses fail with another error than a missing object.
+    fs::write(&path, []).unwrap();
+    assert_status_codes(503).await;
+    fs::remove_file(&path).unwrap();
+    fs::rename(&detached_path, &path).unwrap();
+    assert_status_codes(200).await;
+}

@@ -130,8 +130,11 @@ impl History<'_> {
         let last = self.store.get_stored_through();
         let pruned = StorageError::Pruned { through: self.store.get_pruned_through() };
         self.complete_read(target.number.next(), Err(pruned), |archive| {
-            archive
-                .read_nearest_snapshot(target, last, max_cost, |header| !self.contradicts(header))
+            let is_acceptable = |header: &CheckpointHeader| !self.contradicts(header);
+            match archive.read_nearest_snapshot(target, last, max_cost, is_acceptable)? {
+                None => archive.require_marker().map(|()| None),
+                snapshot => Ok(snapshot),
+            }
         })
     }
 

@@ -1,6 +1,9 @@
 //! Reads of an archive on which a peer, a client or the sync machine waits.
 
-use std::time::{Duration, Instant};
+use std::{
+    sync::atomic::{AtomicBool, Ordering},
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use quorumsync_archive::{ArchiveError, ArchiveReader, Objects};
@@ -12,8 +15,8 @@ use crate::Node;
 
 /// A peer has asked another source long before this.
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
-/// After the archive has failed to answer, requests are refused at once for this long.
-const FAILURE_PAUSE: Duration = Duration::from_secs(5);
+/// How long a read waits for another thread's probe of a failed archive.
+const MAX_PROBE_WAIT: Duration = Duration::from_millis(250);
 
 pub(crate) enum ReadFailure {
     /// The archive lacks an intact copy.
@@ -24,7 +27,9 @@ pub(crate) enum ReadFailure {
 
 pub struct ArchiveSource {
     reader: ArchiveReader,
-    failed_at: Mutex<Option<Instant>>,
+    /// Whether the archive has failed to answer since the last successful probe.
+    has_failed: AtomicBool,
+    probe_lock: Mutex<()>,
     /// The last checkpoint that a read found missing or damaged.
     lost_number: Mutex<Option<CheckpointNumber>>,
 }
@@ -34,7 +39,8 @@ impl ArchiveSource {
         let objects = objects.with_timeout(READ_TIMEOUT);
         Self {
             reader: ArchiveReader::new(objects, node.genesis.clone(), node.eras.clone()),
-            failed_at: Mutex::default(),
+            has_failed: AtomicBool::new(false),
+            probe_lock: Mutex::default(),
             lost_number: Mutex::default(),
         }
     }
@@ -48,19 +54,33 @@ impl ArchiveSource {
         if number == CheckpointNumber::GENESIS {
             return Err(ReadFailure::Lost);
         }
-        if self.failed_at.lock().is_some_and(|time| time.elapsed() < FAILURE_PAUSE) {
+        if !self.probe_after_failure() {
             return Err(ReadFailure::Unavailable);
         }
         read(&self.reader).map_err(|error| {
-            if error.is_data_loss() {
+            tracing::debug!(%error, "cannot serve from the archive");
+            if !error.is_data_loss() {
+                self.has_failed.store(true, Ordering::Relaxed);
+            } else if self.reader.require_marker().is_ok() {
                 *self.lost_number.lock() = Some(number);
-                ReadFailure::Lost
-            } else {
-                tracing::debug!(%error, "cannot serve from the archive");
-                *self.failed_at.lock() = Some(Instant::now());
-                ReadFailure::Unavailable
+                return ReadFailure::Lost;
             }
+            ReadFailure::Unavailable
         })
+    }
+
+    /// Tells whether a read may start. After a failure one thread at a time reads the marker, so a hung
+    /// archive blocks one thread, and one that has recovered serves the next read.
+    fn probe_after_failure(&self) -> bool {
+        let has_failed = || self.has_failed.load(Ordering::Relaxed);
+        if has_failed()
+            && let Some(_guard) = self.probe_lock.try_lock_for(MAX_PROBE_WAIT)
+            && has_failed()
+            && self.reader.check_marker().is_ok()
+        {
+            self.has_failed.store(false, Ordering::Relaxed);
+        }
+        !has_failed()
     }
 
     /// Answers a request for history. `None` means a refusal for another cause than the archive.
