@@ -12,3 +12,9 @@
 `crates/simulator/tests/sync/disks.rs`.
 
 **Cost.** Updates that leave the feed's pool meanwhile are downloaded again.
+
+## With the striped feed
+
+The same test then saw a growth of 112 to 114 MiB, over its limit of 110. The pool dropped expired batches only when a batch arrived or a checkpoint was admitted.
+A mirror with a hung disk leaves the feed and admits nothing, so the last 20 s of the feed stayed beside the full queue. Batches now expire in every step of the machine.
+`pooled_batch_expires_without_any_input` covers that.

@@ -79,7 +79,7 @@ impl FeedPool {
     }
 
     /// Returns the number of updates in the batch of `commitment`, and the time of its arrival.
-    pub(super) fn find_batch(&self, commitment: CommitmentDigest) -> Option<(usize, Duration)> {
+    pub fn find_batch(&self, commitment: CommitmentDigest) -> Option<(usize, Duration)> {
         self.batches.get(&commitment).map(|batch| (batch.updates.len(), batch.received_at))
     }
 
@@ -116,7 +116,8 @@ impl FeedPool {
         batch.updates
     }
 
-    fn evict_batches(&mut self, now: Duration) {
+    /// Drops the oldest batches beyond the capacity, and those beyond the feed's horizon.
+    pub fn evict_batches(&mut self, now: Duration) {
         let retention = CUT_INTERVAL * TUNING.feed_horizon as u32;
         while let Some(&(received_at, commitment)) = self.arrival_order.first()
             && (self.byte_count > self.capacity || received_at + retention <= now)

@@ -145,6 +145,7 @@ impl SyncMachine {
         let now = self.state.now();
         self.advance_snapshot();
         self.admit_checkpoints();
+        self.pool.evict_batches(now);
         self.advance_reconciliation();
         let awaits_store = !self.backlog.is_empty() && !self.timers.is_running(Timer::Admission);
         self.feed.apply_backpressure(&self.state, awaits_store && self.pool.is_full());
@@ -314,5 +315,31 @@ impl SyncMachine {
                     <= TUNING.reorder_window_bytes
                 && header.cumulative_chunk_count - stored.cumulative_chunk_count
                     <= TUNING.derive_reorder_window_length() as u64)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quorumsync_types::{CUT_INTERVAL, Now, testing::create_feed_batch};
+
+    use super::*;
+    use crate::fetch::tests::create_state;
+
+    /// A mirror with a hung disk admits no checkpoint, and in time receives no batch.
+    #[test]
+    fn pooled_batch_expires_without_any_input() {
+        let state = create_state(&[]);
+        let mut machine =
+            SyncMachine::new(state.config, state.progress.stored, state.clock.reading);
+        let batch = create_feed_batch(1, Vec::new());
+        machine.pool.add_batch(&batch, Vec::new(), Duration::ZERO);
+        let retention = CUT_INTERVAL * TUNING.feed_horizon as u32;
+        let mut now = Duration::ZERO;
+        while now < retention {
+            assert!(machine.pool.find_batch(batch.commitment).is_some(), "evicted at {now:?}");
+            now = machine.get_deadline();
+            machine.advance(Now { monotonic: now, unix_ms: 0 });
+        }
+        assert_eq!(machine.pool.find_batch(batch.commitment), None);
     }
 }
