@@ -68,6 +68,17 @@ Whether the survivors now keep up has not been measured.
 **The questions.** Do starved survivors keep up once they decline catch-ups? And were imports the limit of both herds, so that letting an idle link import more removes the slow start and the plateau?
 Both effects appeared only on real machines. The same two scenarios on the same 192 machines answer them.
 
+The build was 93abcc0f with those imports. No promise was violated. The herd's hosts stole almost nothing this time, so some of the gain may be theirs.
+
+| seconds after the restart | floor | 99% of the bytes, half | stays `current`: half, 90%, last | target | relapses | survivors' reads until then |
+|---|---|---|---|---|---|---|
+| zone outage of 120 s, with the attackers | 10.7 | 12.8 | 13.9, 15.9, **18.7** | 13.9 | 29 | **94.9%** |
+| outage of 180 s, across 200 ms | 16.1 | 19.6 | 20.5, 21.0, **22.8** | 21.3 | 1 | 100% |
+
+Imports were the limit: the bulk transfer lost 4.7 and 6.7 s. The six authorities signed after 15.5 s, against a target of 21.4. In the zone outage the tail is now the end, where dripping peers hold the last chunks.
+
+Declining catch-ups did not save the starved survivors. The median one answered every read, but five on hosts that stole 0.3 to 0.4 of their two cores answered 20 to 36%, and two of those still uploaded 270 and 430 Mbit/s.
+
 ## A herd at the peak, across a change of the committee
 
 `scenarios/scale/peak-herd-189.toml` ran on the [machines of the peak](peak-on-separate-machines.md) and 84 more, with that entry's paced build. 100 mirrors on four cores return after 180 s.
