@@ -72,3 +72,20 @@ not noticed. Both need proofs, not failover.
 With one mirror that answered 404 and one that hung, a read waited 15 s for the second. A short deadline after any refusal would let a liar's 404 beat an honest mirror's
 slow proof. The client instead asks the remaining mirrors for `/livez`, and gives up only on one that leaves it unanswered for 600 ms. [A later entry](bug-refusal-waits-for-live-hung-mirror.md)
 has the mirror that answers only that.
+
+## A mirror that hangs on one request
+
+A mirror that answered both liveness checks, but not the read, still cost 15 s after another's 400, 404 or 410. The client cannot tell it from a slow honest mirror beside a liar.
+It can, however, judge the refusal, and it can ask again.
+
+| Option | Why not, or what it covers |
+|---|---|
+| One deadline after any refusal | A pruned mirror's honest 410 would beat an honest mirror that needs 2 s for its archive. A liar could fail a verified read. |
+| A deadline once two mirrors agree | Two pruned mirrors beside one with an archive are an ordinary deployment. It does nothing for a list of two. |
+| Compare the silent mirror's `oldest_checkpoint` | A mirror with an archive reports the same as one without. |
+| The server reports progress on a request | A faulty one reports it too. |
+| **Repeat the request once, 250 ms after the first** | Chosen. It covers a dead pooled connection or one stuck request, for all three statuses. It doubles a slow read's work, once, since the refusing mirror is then demoted. |
+| **End the read at 700 ms on a credible refusal** | Chosen. An unverified read takes a mirror's word anyway. For a verified one, the client runs the checks behind the mirror's 400 itself; they now exist once, in the client crate. |
+
+With mocks, the first case now takes about 250 ms and the second 700 ms, from 15 s. What remains is a mirror that hangs on *every* such request while all others answer 410.
+No mirror can then serve the read, and its failure takes 15 s.

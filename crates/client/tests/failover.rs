@@ -343,3 +343,84 @@ async fn refusal_waits_for_a_slow_mirror_but_not_for_a_hung_one() {
     }
     assert_eq!(read_balances([0, 2]).await.unwrap().context.checkpoint, LATEST);
 }
+
+/// Starts a mirror that refuses every read with `code`, except for the first `hung_count`. It answers
+/// the requests that test its liveness.
+async fn start_refusing_mirror(code: ErrorCode, hung_count: u64) -> Url {
+    let request_count = Arc::new(AtomicU64::new(0));
+    let refuse = async move || {
+        if request_count.fetch_add(1, SeqCst) < hung_count {
+            pending::<()>().await;
+        }
+        (StatusCode::from_u16(code.http_status()).unwrap(), Json(ApiError::new(code, "refused")))
+    };
+    let router = Router::new().route("/livez", get("ok"));
+    let router = router.route("/v1/accounts/0/balance", get("{}")).fallback(refuse);
+    start_mirror(router).await.url().clone()
+}
+
+/// Expects `code` within the latency limit from each order of a mirror that hangs and one that refuses.
+async fn assert_quick_refusal(
+    code: ErrorCode,
+    hung_count: u64,
+    read: impl AsyncFn(MirrorClient) -> Option<ClientError>,
+) {
+    for hung_counts in [[hung_count, 0], [0, hung_count]] {
+        let urls = join_all(hung_counts.map(|count| start_refusing_mirror(code, count))).await;
+        let (client, sent_at) = (MirrorClient::new(urls).unwrap(), Instant::now());
+        assert_eq!(read(client).await.unwrap().code(), Some(code), "{hung_counts:?}");
+        assert!(sent_at.elapsed() < MAX_LATENCY, "{code:?} {hung_counts:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refusal_does_not_wait_for_one_hung_request_of_a_live_mirror() {
+    let read = async |client: MirrorClient| {
+        client.get_verified_balances(&ACCOUNTS, Consistency::Current, &LEDGER.eras).await.err()
+    };
+    let codes = [ErrorCode::InvalidRequest, ErrorCode::NotFound, ErrorCode::Pruned];
+    join_all(codes.map(|code| assert_quick_refusal(code, 1, read))).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn credible_refusal_does_not_wait_for_a_mirror_that_hangs_on_every_such_request() {
+    let (invalid, eras) = (ErrorCode::InvalidRequest, &LEDGER.eras);
+    let (future_time, old_id) =
+        (Consistency::At(Timestamp(u64::MAX / 2)), "0-0-0".parse().unwrap());
+    let empty_page = HistoryQuery { limit: Some(0), ..Default::default() };
+    tokio::join!(
+        assert_quick_refusal(ErrorCode::NotFound, u64::MAX, async |client| {
+            client.get_history(AccountId(7), HistoryQuery::default()).await.err()
+        }),
+        assert_quick_refusal(invalid, u64::MAX, async |client| {
+            client.get_balances(&ACCOUNTS, future_time).await.err()
+        }),
+        assert_quick_refusal(invalid, u64::MAX, async |client| {
+            client.get_verified_balances(&ACCOUNTS, future_time, eras).await.err()
+        }),
+        assert_quick_refusal(invalid, u64::MAX, async |client| {
+            client.get_verified_update(old_id, Consistency::Current, eras).await.err()
+        }),
+        assert_quick_refusal(invalid, u64::MAX, async |client| {
+            client.get_verified_history(AccountId(0), empty_page, eras).await.err()
+        }),
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn false_refusal_of_a_verified_read_does_not_beat_a_slow_mirror() {
+    let answer_slowly = async |Query(query): Query<ReadQuery>| {
+        sleep(2 * MAX_LATENCY).await;
+        let consistency = query.to_consistency().unwrap();
+        Json(create_balances_reply(&LEDGER, LATEST, read_unix_ms(), consistency))
+    };
+    let slow = &start_mirror(Router::new().route("/v1/balances", post(answer_slowly))).await;
+    let check_read = async |code| {
+        let urls = vec![start_refusing_mirror(code, 0).await, slow.url().clone()];
+        let client = MirrorClient::new(urls).unwrap();
+        let reply = client.get_verified_balances(&ACCOUNTS, Consistency::Current, &LEDGER.eras);
+        assert_eq!(reply.await.unwrap().context.checkpoint, LATEST, "{code:?}");
+    };
+    join_all([ErrorCode::InvalidRequest, ErrorCode::NotFound, ErrorCode::Pruned].map(check_read))
+        .await;
+}

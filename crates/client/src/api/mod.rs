@@ -13,6 +13,7 @@ mod status;
 mod stream;
 mod submission;
 mod updates;
+mod validation;
 
 pub use balances::*;
 pub use checkpoints::*;
@@ -26,3 +27,4 @@ pub use status::*;
 pub use stream::*;
 pub use submission::*;
 pub use updates::*;
+pub use validation::*;

@@ -68,13 +68,8 @@ async fn read_balances(
     encode_reply: impl FnOnce(BalancesReply) -> HttpResult<EncodedJson> + Send + 'static,
 ) -> HttpResult<EncodedJson> {
     let consistency = caller.resolve_consistency(query).await?;
-    if query.proof && consistency == Consistency::AsOf(CheckpointNumber::GENESIS) {
-        let detail = "checkpoint 0 is genesis, which has no proof; see its accounts file";
-        return Err(ApiError::invalid_field(
-            if query.at.is_some() { "at" } else { "as_of" },
-            detail,
-        )
-        .into());
+    if query.proof {
+        consistency.validate_provable(if query.at.is_some() { "at" } else { "as_of" })?;
     }
     let nonce_proof = caller.wait_for_proof(consistency).await?;
     let create_reply = move |store: &StoreReader, accounts: Vec<_>, read: Balances, proof| {

@@ -2,7 +2,7 @@
 
 use quorumsync_client::api::{
     Amount, ApiError, Base64, Consistency, HistoryCursor, HistoryOrder, HistoryQuery,
-    HistoryRecord, HistoryReply, MAX_HISTORY_LIMIT, ReadContext,
+    HistoryRecord, HistoryReply, ReadContext,
 };
 use quorumsync_client::repeat_after_handover;
 use quorumsync_storage::{HistoryPage, PageLimit, StorageError, StoreReader, UpdateLocation};
@@ -17,8 +17,6 @@ use super::{
     updates::create_record,
 };
 use crate::archive::{History, HistoryError};
-
-const DEFAULT_LIMIT: usize = 100;
 
 /// Read one page of an account's history.
 #[utoipa::path(
@@ -40,15 +38,8 @@ async fn read_history_page(
     account: AccountId,
     query: HistoryQuery,
 ) -> HttpResult<EncodedJson> {
-    let (HistoryQuery { cursor, limit, order, .. }, proof) = (query, query.needs_proof());
-    let (order, limit) = (order.unwrap_or_default(), limit.unwrap_or(DEFAULT_LIMIT));
-    if !(1..=MAX_HISTORY_LIMIT).contains(&limit) {
-        return Err(ApiError::invalid_field(
-            "limit",
-            format!("{limit} is outside 1 to {MAX_HISTORY_LIMIT}"),
-        )
-        .into());
-    }
+    let (HistoryQuery { cursor, order, .. }, proof) = (query, query.needs_proof());
+    let (order, limit) = (order.unwrap_or_default(), query.validate_limit()?);
     let consistency = query.to_consistency()?;
     let nonce_proof = caller.wait_for_proof(consistency).await?;
 

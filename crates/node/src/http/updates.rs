@@ -2,7 +2,7 @@
 
 use quorumsync_client::api::{
     ApiError, Base64, Consistency, ErrorCode, ReadContext, ReadQuery, UpdateRecord, UpdateReply,
-    UpdateStatus,
+    UpdateStatus, validate_update_id,
 };
 use quorumsync_client::repeat_after_handover;
 use quorumsync_storage::SavedUpdate;
@@ -35,13 +35,7 @@ pub(super) async fn get_update(
 
 async fn read_update(caller: &Caller, id: UpdateId, query: ReadQuery) -> HttpResult<EncodedJson> {
     let consistency = caller.resolve_consistency(query).await?;
-    let genesis_ms = caller.context.genesis.timestamp_ms;
-    if id.expires_at_ms <= genesis_ms {
-        let detail = format!(
-            "update {id} expired before this ledger began at {genesis_ms}; only an earlier ledger can have saved it"
-        );
-        return Err(ApiError::invalid_field("id", detail).into());
-    }
+    validate_update_id(id, caller.context.genesis.timestamp_ms)?;
     let nonce_proof = caller.wait_for_proof(consistency).await?;
     let encode_reply = move |history: &History, header, saved| {
         let reply = create_reply(history, (header, saved), id, consistency, query.needs_proof())?;

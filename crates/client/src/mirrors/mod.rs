@@ -1,36 +1,30 @@
 //! Reads that fail over between mirrors.
 
+mod hedging;
+
 use std::{sync::Arc, time::Duration};
 
-use futures::{
-    StreamExt, TryStreamExt,
-    stream::{self, FuturesUnordered},
-};
+use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use quorumsync_types::{AccountId, CheckpointNumber, EraTable, UpdateId};
+use quorumsync_types::{AccountId, CheckpointNumber, EraTable, UpdateId, read_unix_ms};
 use reqwest::Url;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
-use tokio_util::sync::CancellationToken;
+use tokio::time::{Instant, sleep_until};
 
+use self::hedging::HEDGE_DELAY;
 use crate::{
     ClientError, NodeClient,
     api::{
         ApiError, BalancesReply, Consistency, ConsistencyLabel, ErrorCode, HistoryQuery,
-        HistoryReply, MAX_ACCOUNTS_PER_REQUEST, ReadContext, UpdateReply,
+        HistoryReply, MAX_ACCOUNTS_PER_REQUEST, ReadContext, UpdateReply, validate_update_id,
     },
     watermarks::Watermarks,
 };
 
-/// How long a read waits before it also asks the second mirror. Each later one follows after half
-/// the previous delay, so all are asked within twice this time.
-const HEDGE_DELAY: Duration = Duration::from_millis(250);
 /// How long a read waits for a mirror that has reached another's unverified answer, before it accepts
 /// a `current` answer below that. All mirrors are asked by then.
 const CONTRADICTION_DELAY: Duration = Duration::from_millis(600);
-/// After one mirror has refused a request itself, another counts as hung if `/livez` takes this long.
-const LIVENESS_TIMEOUT: Duration = Duration::from_millis(600);
-/// The same for the cheapest read, which a mirror without a watermark refuses only after a second.
-const READ_PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// An unverified read takes a mirror's word, and so also its word that the request is invalid.
+const UNVERIFIED_CODES: &[ErrorCode] = &[ErrorCode::InvalidRequest];
 const MAX_PARALLEL_BATCHES: usize = 8;
 
 /// A client of several mirrors of one ledger. Clones share their connections and their state.
@@ -80,7 +74,9 @@ impl MirrorClient {
     ) -> Result<BalancesReply, ClientError> {
         read_in_batches(accounts, consistency, |accounts, consistency| {
             let read = move |mirror, query| NodeClient::get_balances(mirror, accounts, query);
-            self.read_monotonically(consistency, false, read, |reply| &reply.context)
+            self.read_monotonically(consistency, false, UNVERIFIED_CODES, read, |reply| {
+                &reply.context
+            })
         })
         .await
     }
@@ -97,7 +93,10 @@ impl MirrorClient {
             let read = move |mirror, consistency| {
                 NodeClient::get_verified_balances(mirror, accounts, consistency, eras)
             };
-            self.read_monotonically(consistency, true, read, |reply| &reply.context)
+            let validation =
+                consistency.validate(eras.genesis_header().timestamp_ms, read_unix_ms());
+            let codes = list_credible_codes(validation.and(consistency.validate_provable("as_of")));
+            self.read_monotonically(consistency, true, codes, read, |reply| &reply.context)
         })
         .await
     }
@@ -109,7 +108,8 @@ impl MirrorClient {
         consistency: Consistency,
     ) -> Result<UpdateReply, ClientError> {
         let read = |mirror, consistency| NodeClient::get_update(mirror, id, consistency);
-        self.read_monotonically(consistency, false, read, |reply| &reply.context).await
+        self.read_monotonically(consistency, false, UNVERIFIED_CODES, read, |reply| &reply.context)
+            .await
     }
 
     /// See [`NodeClient::get_verified_update`].
@@ -121,7 +121,10 @@ impl MirrorClient {
     ) -> Result<UpdateReply, ClientError> {
         let read =
             |mirror, consistency| NodeClient::get_verified_update(mirror, id, consistency, eras);
-        self.read_monotonically(consistency, true, read, |reply| &reply.context).await
+        let genesis_ms = eras.genesis_header().timestamp_ms;
+        let validation = consistency.validate(genesis_ms, read_unix_ms());
+        let codes = list_credible_codes(validation.and(validate_update_id(id, genesis_ms)));
+        self.read_monotonically(consistency, true, codes, read, |reply| &reply.context).await
     }
 
     /// See [`NodeClient::get_history`].
@@ -133,7 +136,9 @@ impl MirrorClient {
         let read = |mirror, consistency| {
             NodeClient::get_history(mirror, account, query.with_consistency(consistency))
         };
-        self.read_monotonically(query.to_consistency()?, false, read, |reply| &reply.context).await
+        let codes = &[ErrorCode::InvalidRequest, ErrorCode::NotFound];
+        self.read_monotonically(query.to_consistency()?, false, codes, read, |reply| &reply.context)
+            .await
     }
 
     /// See [`NodeClient::get_verified_history`]. A mirror that proves that the account does not exist
@@ -160,71 +165,17 @@ impl MirrorClient {
         let consistency = query.to_consistency()?;
         // Only a freshness proof covers the page's own checkpoint.
         let is_verified = consistency.label() == ConsistencyLabel::Current;
-        self.read_monotonically(consistency, is_verified, read, |(context, _)| context).await?.1
-    }
-
-    /// Returns the first successful result of `read`, which may run on several mirrors at once. If
-    /// all fail, a transient error takes precedence, since the caller may then repeat the read.
-    ///
-    /// A 400, 404 or 410 may be a lie, so the read still waits for each slow mirror, but not for a hung one.
-    pub async fn read_any<'a, T, F: Future<Output = Result<T, ClientError>>>(
-        &'a self,
-        read: impl Fn(&'a NodeClient) -> F,
-    ) -> Result<T, ClientError> {
-        self.read_hedged(HEDGE_DELAY, read).await
-    }
-
-    pub(crate) async fn read_hedged<'a, T, F: Future<Output = Result<T, ClientError>>>(
-        &'a self,
-        mut delay: Duration,
-        read: impl Fn(&'a NodeClient) -> F,
-    ) -> Result<T, ClientError> {
-        let order = self.state.lock().order.clone();
-        let (refused, mut failure_count) = (&CancellationToken::new(), 0);
-        let (mut reads, mut errors) = (FuturesUnordered::new(), Vec::new());
-        let (mut asked_count, mut hedge_at) = (0, Instant::now());
-        while failure_count < order.len() {
-            if asked_count < order.len() && Instant::now() >= hedge_at {
-                let (rank, mirror) = (asked_count, &self.mirrors[order[asked_count]]);
-                let result = read(mirror);
-                reads.push(async move {
-                    tokio::select! {
-                        result = result => (rank, result.map_err(Some)),
-                        () = wait_until_hung(mirror, refused) => (rank, Err(None)),
-                    }
-                });
-                (asked_count, hedge_at, delay) = (rank + 1, Instant::now() + delay, delay / 2);
-            }
-            tokio::select! {
-                Some((rank, result)) = reads.next() => match result {
-                    Ok(value) => {
-                        self.demote_mirrors(&order[..rank]);
-                        return Ok(value);
-                    }
-                    Err(error) => {
-                        (failure_count, hedge_at) = (failure_count + 1, Instant::now());
-                        let Some(error) = error else {
-                            self.demote_mirrors(&[order[rank]]);
-                            continue;
-                        };
-                        self.log_failure(&self.mirrors[order[rank]], &error);
-                        if matches!(error.code().map(ErrorCode::http_status), Some(400 | 404 | 410)) {
-                            refused.cancel();
-                        }
-                        errors.push(error);
-                    }
-                },
-                () = sleep_until(hedge_at), if asked_count < order.len() => {}
-            }
-        }
-        let error = errors.into_iter().min_by_key(|error| !error.is_transient());
-        Err(error.expect("the client has a mirror"))
+        let codes = list_credible_codes(query.validate_limit());
+        self.read_monotonically(consistency, is_verified, codes, read, |(context, _)| context)
+            .await?
+            .1
     }
 
     async fn read_monotonically<'a, T, F: Future<Output = Result<T, ClientError>>>(
         &'a self,
         consistency: Consistency,
         is_verified: bool,
+        credible_codes: &[ErrorCode],
         read: impl Fn(&'a NodeClient, Consistency) -> F,
         get_context: fn(&T) -> &ReadContext,
     ) -> Result<T, ClientError> {
@@ -262,7 +213,7 @@ impl MirrorClient {
             }
             Ok((mirror, reply))
         };
-        let (mirror, reply) = self.read_any(read_mirror).await?;
+        let (mirror, reply) = self.race_mirrors(HEDGE_DELAY, credible_codes, read_mirror).await?;
         let number = get_context(&reply).checkpoint;
         let watermarks = &mut self.state.lock().watermarks;
         watermarks.discard_contradicted_claims(earlier, number);
@@ -294,18 +245,9 @@ impl MirrorClient {
     }
 }
 
-/// Completes once `refused` is cancelled and `mirror` then leaves a liveness request or the cheapest
-/// read unanswered. A proxy can answer the first by itself.
-async fn wait_until_hung(mirror: &NodeClient, refused: &CancellationToken) {
-    refused.cancelled().await;
-    let any_checkpoint = Consistency::AtLeast(CheckpointNumber::GENESIS);
-    while timeout(LIVENESS_TIMEOUT, mirror.check_liveness()).await.is_ok()
-        && timeout(READ_PROBE_TIMEOUT, mirror.get_balance(AccountId(0), any_checkpoint))
-            .await
-            .is_ok()
-    {
-        sleep(LIVENESS_TIMEOUT).await;
-    }
+/// Returns the refusals that a verified read believes: a 400, if the client's own `validation` fails too.
+fn list_credible_codes<T>(validation: Result<T, ApiError>) -> &'static [ErrorCode] {
+    if validation.is_err() { &[ErrorCode::InvalidRequest] } else { &[] }
 }
 
 /// Reads the first batch of `accounts` with `consistency`, and the others at that reply's checkpoint.
