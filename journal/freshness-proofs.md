@@ -79,6 +79,23 @@ The latency scenario then had a p99 of 325 ms with direct probes, 602 ms through
 
 A nonce must reach a quorum after its read arrives, and a faulty relay must not reach an image. So a relayed probe has four hops where a direct one has two, and no batching is free.
 
+**Two later changes, for plain reads.** Neither adds a message or a signature check for a mirror.
+
+1. *A statement does not wait for a batch.* It has one recipient, so sending it at once costs one message for each root, and it carries that peer's pending echoes. That removes
+   the longest of the three waits, since a reply needs the 27th-fastest statement, and halves the wait for echoes.
+2. *Only a mirror above its share uses a relay.* Before, 150 constantly read mirrors sent everybody through relays, and a rarely read mirror lost most: 1 ms became 40. A probe's
+   reply now names the interval that divides the limit equally. A mirror charges probes of both kinds to it, so a busy one stays with its relay and adds no direct probes.
+   A rule on the gap since the last probe needs no state, but would send 30% of a mirror's random probes directly at 1.2 times its share.
+
+`bench probes`, one pair of runs at a load average of 90 to 150. Its mirrors are all busy, so it shows only the first change.
+
+| | answer at 200: median, p99 | at 2,000 | cores at 200, 2,000 | Mbit/s at 200, 2,000 |
+|---|---|---|---|---|
+| before | 35, 51 ms | 40, 66 ms | 0.261, 0.318 | 18.1, 35.8 |
+| after | 21, 37 ms | 25, 61 ms | 0.265, 0.324 | 18.8, 36.5 |
+
+We had expected 0.05 cores for the 2,000 further messages a second. They probably arrive within wake-ups that happen anyway.
+
 ## Memory images
 
 An authority's defence was per connection, and a faulty relay keeps its old one.
@@ -143,6 +160,6 @@ The third row misses the aim of 99.9%, and was not traced. Its reads were near t
 
 ## What remains
 
-- With relays, a plain read is slower than with direct probes, by two to three batch intervals.
-- A faulty node can inflate the demand, and so impose relays, their fixed cost and the rarer audits on a small deployment.
+- A mirror above its share of the direct probes answers a plain read about one batch interval later than with them.
+- A faulty node can inflate the demand, and so impose the relays' fixed cost and the rarer audits on a small deployment.
 - Streams take no nonce.

@@ -43,8 +43,10 @@ enum TrafficClass {
     PullReply,
     /// Freshness probes, and anything else that a mirror sends.
     Probe,
-    /// An authority's requests, echoes and statements about nonces.
-    Freshness,
+    /// An authority's batches that ask for a statement about a root.
+    FreshnessRequest,
+    /// Its other batches, of echoes and statements.
+    FreshnessReply,
 }
 
 struct SenderAccount {
@@ -125,7 +127,10 @@ impl Ingress {
 fn classify_message(envelope: &Envelope) -> TrafficClass {
     match (envelope.sender, &envelope.message) {
         (NodeId::Mirror(_), _) | (_, Message::Probe { .. }) => TrafficClass::Probe,
-        (_, Message::Freshness(_)) => TrafficClass::Freshness,
+        (_, Message::Freshness(FreshnessMessage::Batch(batch))) if batch.request.is_some() => {
+            TrafficClass::FreshnessRequest
+        }
+        (_, Message::Freshness(_)) => TrafficClass::FreshnessReply,
         (_, Message::Authority(AuthorityMessage::Commitment(_))) => TrafficClass::Stream,
         (_, Message::Authority(AuthorityMessage::PulledCommitment { .. })) => {
             TrafficClass::PullReply
@@ -196,10 +201,13 @@ fn create_budget(class: TrafficClass, limits: &Limits, authority_count: u64) -> 
         }
         TrafficClass::Stream => Budget::new(stream_rate, RECEIVER_BACKLOG_SECONDS),
         TrafficClass::PullReply => create_reply_budget(stream_rate, authority_count),
-        TrafficClass::Freshness => {
+        TrafficClass::FreshnessRequest | TrafficClass::FreshnessReply => {
             // A peer echoes every request that it admits, and answers those of this authority.
             let message_count = compute_freshness_batch_rate(authority_count as usize) * 5 / 4;
             let digest_count = 2 * authority_count * message_count;
+            // Each answer is a message in addition to the paced ones.
+            let message_count =
+                message_count * if class == TrafficClass::FreshnessReply { 2 } else { 1 };
             let byte_count = 256 * message_count + 16 * digest_count;
             Budget::new(Cost { message_count, digest_count, byte_count }, 4)
         }

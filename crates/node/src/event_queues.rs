@@ -139,7 +139,7 @@ mod tests {
     async fn probe_waits_only_for_a_connection_event_of_its_own_sender() {
         let [peer, other] = [0, 1].map(|index| NodeId::from(AuthorityIndex(index)));
         let reply =
-            Message::ProbeReply { nonce: 1, height: Default::default(), prefers_relays: false };
+            Message::ProbeReply { nonce: 1, height: Default::default(), direct_interval_ms: 0 };
         let (sender, mut receiver) = create_event_queues();
         for probe in [Message::Probe { nonce: 1 }, reply] {
             for is_reconnected in [true, false] {

@@ -73,9 +73,9 @@ impl ProbeResponder {
         if let Some(connection) = self.by_mirror.get_mut(&sender) {
             connection.probe_nonce = Some(nonce);
         } else if let Some(height) = recovery.find_probe_height(replica) {
-            self.demand.add_probes(context.now.monotonic, 1);
-            let prefers_relays = self.demand.prefers_relays();
-            let reply = Message::ProbeReply { nonce, height, prefers_relays };
+            self.demand.add_direct_probe(context.now.monotonic, sender);
+            let direct_interval_ms = self.demand.compute_direct_interval_ms();
+            let reply = Message::ProbeReply { nonce, height, direct_interval_ms };
             context.push_action(Action::Send(sender, reply));
         }
     }

@@ -101,6 +101,24 @@ fn memory_image_signs_nothing_for_a_faulty_relay_that_continues_its_connection()
 }
 
 #[test]
+fn statement_does_not_wait_for_a_paced_batch_and_each_peer_gets_each_echo_once() {
+    let mut node = create_ready_node();
+    let roots = Vec::from_iter((0..20).map(|byte| NonceDigest([byte; 32])));
+    for (index, &root) in roots.iter().enumerate() {
+        let batch = FreshnessBatch { request: Some(root), ..EMPTY_BATCH };
+        receive_batch(&mut node, 1 + index as u16 % 2, batch);
+        assert_eq!(list_stated_heights(&node).len(), index + 1);
+    }
+    node.advance_ms(100);
+    let batches = collect_actions!(node, Action::Send(peer, Message::Freshness(FreshnessMessage::Batch(batch))) => (*peer, batch));
+    for expected_peer in (1..4).map(|index| NodeId::from(AuthorityIndex(index))) {
+        let batches = batches.iter().filter(|(peer, _)| *peer == expected_peer);
+        let echoes = batches.flat_map(|(_, batch)| batch.echoes.iter().copied());
+        assert!(echoes.eq(roots.iter().copied().map(RootTag::from)), "{expected_peer}");
+    }
+}
+
+#[test]
 fn echo_may_precede_its_request() {
     let mut node = create_connected_node();
     receive_echo(&mut node, 2, ROOT);
@@ -185,10 +203,21 @@ fn authority_prefers_relays_while_direct_and_relayed_probes_exceed_its_limit() {
     let mut is_relay_preferred = |relayed_count| {
         receive_batch(&mut node, 1, FreshnessBatch { leaf_count: relayed_count, ..EMPTY_BATCH });
         node.receive_message(MirrorId(0), Message::Probe { nonce: 1 });
-        let mut preferences = collect_actions!(node, Action::Send(_, Message::ProbeReply { prefers_relays, .. }) => *prefers_relays);
+        let mut preferences = collect_actions!(node, Action::Send(_, Message::ProbeReply { direct_interval_ms, .. }) => *direct_interval_ms > 0);
         node.advance_ms(2_000);
         preferences.pop().unwrap()
     };
     // The limit is two probes in each period, and applies to the previous period too.
     assert_eq!([1, 2, 0, 0].map(&mut is_relay_preferred), [false, true, true, false]);
+}
+
+#[test]
+fn mirrors_get_equal_shares_of_the_direct_probes() {
+    let mut node = Node::new();
+    for id in [0, 0, 0, 1, 2] {
+        node.receive_message(MirrorId(id), Message::Probe { nonce: 1 });
+    }
+    // The limit is one probe a second, or two in each period.
+    let intervals_ms = collect_actions!(node, Action::Send(_, Message::ProbeReply { direct_interval_ms, .. }) => *direct_interval_ms);
+    assert_eq!(intervals_ms, [0, 0, 1_000, 2_000, 3_000]);
 }

@@ -76,7 +76,7 @@ impl MockAuthority {
                 return Some(Message::ProbeReply {
                     nonce,
                     height: self.height,
-                    prefers_relays: false,
+                    direct_interval_ms: 0,
                 });
             }
             Message::Sync(SyncMessage::PeersRequest { .. }) => SyncMessage::Peers(

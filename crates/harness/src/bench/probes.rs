@@ -177,8 +177,8 @@ impl StandIn {
                 },
             };
             let sent_at = match message {
-                Message::ProbeReply { nonce, prefers_relays, .. } => {
-                    uses_relay = prefers_relays;
+                Message::ProbeReply { nonce, direct_interval_ms, .. } => {
+                    uses_relay = Duration::from_millis(direct_interval_ms.into()) > PROBE_INTERVAL;
                     direct_times.remove(&nonce)
                 }
                 Message::Freshness(FreshnessMessage::Reply(reply)) => {

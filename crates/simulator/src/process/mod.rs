@@ -178,7 +178,7 @@ fn answer_probe(environment: &mut Environment, event: &NetworkEvent) {
         environment.resources.reserve_cpu(now, cpu_costs::estimate_event(event));
         environment.send_message(
             vec![sender],
-            Message::ProbeReply { nonce, height, prefers_relays: false },
+            Message::ProbeReply { nonce, height, direct_interval_ms: 0 },
         );
     }
 }

@@ -58,7 +58,7 @@ fn replies_with_an_unknown_nonce_do_not_count() {
     let reply = Message::ProbeReply {
         nonce: cluster.rng.random(),
         height: CheckpointNumber::GENESIS,
-        prefers_relays: false,
+        direct_interval_ms: 0,
     };
     for id in (0..4).map(authority) {
         cluster.get_replica(id).fault = None;

@@ -9,8 +9,8 @@
 //! faults, that honest signer's reply does.
 //!
 //! A direct probe goes to every authority. Once the authorities receive too many of those, the
-//! probes of reads go through a relay, and direct ones remain at the idle rate, after reconnects, and
-//! while the relay is late.
+//! probes of a mirror that exceeds its share go through a relay, and direct ones remain at the idle
+//! rate, after reconnects, and while the relay is late.
 
 mod relayed;
 #[cfg(test)]
@@ -42,6 +42,8 @@ use crate::{
 const MAX_PROBES: usize = 256;
 /// Without reads, probes only keep the status accurate.
 const IDLE_PROBE_INTERVAL: Duration = TUNING.probe_timeout.saturating_mul(2);
+/// A mirror may use its share of the direct probes for this long at once.
+const SHARE_BURST: Duration = IDLE_PROBE_INTERVAL;
 /// A mirror that lacks more checkpoints than this cannot answer a read before that times out.
 const MAX_PROBED_LAG: u64 = 4 * TUNING.feed_horizon;
 
@@ -63,7 +65,7 @@ struct AuthorityReplies {
     /// The height in the reply to `answered_probe`.
     height: CheckpointNumber,
     /// What that reply advised.
-    prefers_relays: bool,
+    direct_interval_ms: u16,
     /// The newest probe whose reply the store has reached.
     satisfied_probe: Option<Probe>,
     /// Replies that the store has not reached, ascending in both probe and height.
@@ -102,8 +104,10 @@ pub(crate) struct Freshness {
     /// The send time of the newest direct probe.
     direct_probe_time: Duration,
     relayed: RelayedProbes,
-    /// Whether an honest authority receives too many probes to answer each directly.
-    pub are_relays_preferred: bool,
+    /// This mirror's share of the direct probes, as an honest authority has advised it. Zero is no limit.
+    direct_interval: Duration,
+    /// Until when the probes of both kinds have used that share.
+    share_used_until: Duration,
     /// A read waits for a probe that is sent after this time.
     requested_after: Option<Duration>,
     /// When a read first needed a later probe than the newest.
@@ -139,7 +143,8 @@ impl Freshness {
             probes: VecDeque::new(),
             responders: create_responders(era),
             direct_probe_time: Duration::ZERO,
-            are_relays_preferred: false,
+            direct_interval: Duration::ZERO,
+            share_used_until: Duration::ZERO,
             requested_after: None,
             waiting_since: None,
             unpaced_reads: TokenBucket::new(1000 / TUNING.probe_interval.as_millis() as u64, 5),
@@ -156,6 +161,11 @@ impl Freshness {
             answer_times: Samples::default(),
             satisfaction_times: Samples::default(),
         }
+    }
+
+    /// Whether an honest authority receives too many probes to answer each directly.
+    pub fn are_relays_preferred(&self) -> bool {
+        !self.direct_interval.is_zero()
     }
 
     pub fn set_nonce_generator(&mut self, generate_nonce: NonceGenerator) {
@@ -211,13 +221,13 @@ impl Freshness {
         authority: AuthorityIndex,
         nonce: u64,
         height: CheckpointNumber,
-        prefers_relays: bool,
+        direct_interval_ms: u16,
     ) -> bool {
         let probe = self.probes.iter().rfind(|probe| probe.nonce == nonce);
         match (probe, self.responders.get_mut(&authority)) {
             (Some(probe), Some(responder)) if Some(probe.sent_at) > responder.answered_probe => {
                 responder.record_reply(*probe, height);
-                responder.prefers_relays = prefers_relays;
+                responder.direct_interval_ms = direct_interval_ms;
                 let answered_probe = (probe.sent_at, probe.certified_through);
                 self.continuity.record_reply(authority, answered_probe, height);
                 let is_confirmed =
@@ -336,8 +346,10 @@ impl Freshness {
         }
         (self.answered_at, self.fresh_probe) = (answered_at, fresh_probe);
         self.continuity.evaluate_replies(fresh_at);
-        self.are_relays_preferred =
-            select_highest(&self.responders, honest_count, |responder| responder.prefers_relays);
+        let interval_ms = select_highest(&self.responders, honest_count, |responder| {
+            responder.direct_interval_ms
+        });
+        self.direct_interval = Duration::from_millis(interval_ms.into());
         // At least one honest authority reported this height or a greater one.
         let height = select_highest(&self.responders, honest_count, |responder| responder.height);
         events.emit(Event::Target(height));
@@ -375,6 +387,14 @@ impl Freshness {
         }
     }
 
+    /// Returns whether this mirror's recent probes are within its share. Relayed ones count too, so a
+    /// mirror that stays above it sends no further direct ones.
+    fn charge_direct_share(&mut self, now: Duration) -> bool {
+        let used_until = self.share_used_until.max(now) + self.direct_interval;
+        self.share_used_until = used_until.min(now + 2 * SHARE_BURST);
+        !self.are_relays_preferred() || used_until <= now + SHARE_BURST
+    }
+
     fn send_probe(
         &mut self,
         state: &State,
@@ -383,8 +403,8 @@ impl Freshness {
         certified_through: CheckpointNumber,
     ) {
         let Now { monotonic: sent_at, unix_ms: sent_at_unix_ms } = state.clock.reading;
-        // A relay adds a few batch intervals, which must not delay the first answer of a mirror.
-        let is_direct = !self.are_relays_preferred
+        // A relay adds a batch interval, which must not delay the first answer of a mirror.
+        let is_direct = self.charge_direct_share(sent_at)
             || self.fresh_at().is_none()
             || self.get_direct_probe_time(state) <= sent_at;
         if self.probes.len() == MAX_PROBES {

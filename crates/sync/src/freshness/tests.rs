@@ -12,6 +12,8 @@ struct Mirror {
     state: State,
     freshness: Freshness,
     time_ms: u64,
+    /// What the authorities advise.
+    direct_interval_ms: u16,
 }
 
 /// What a mirror has sent in one step.
@@ -28,7 +30,8 @@ impl Mirror {
         let (ledger, mut state) = (TestLedger::new(1, 4, 2), create_state(&[]));
         state.config.eras = ledger.eras.clone();
         let freshness = Freshness::new(ledger.eras.get_current(), ChaCha8Rng::seed_from_u64(1));
-        let mut mirror = Self { ledger, state, freshness, time_ms: 0 };
+        let mut mirror =
+            Self { ledger, state, freshness, time_ms: 0, direct_interval_ms: u16::MAX };
         for index in 0..4 {
             let (id, now) = (AuthorityIndex(index).into(), Duration::ZERO);
             mirror.state.peers.get_mut(id).unwrap().record_poll(now);
@@ -67,7 +70,12 @@ impl Mirror {
 
     fn answer_probe(&mut self, nonce: u64, height: u64) {
         for index in (0..3).map(AuthorityIndex) {
-            self.freshness.handle_reply(index, nonce, CheckpointNumber(height), true);
+            self.freshness.handle_reply(
+                index,
+                nonce,
+                CheckpointNumber(height),
+                self.direct_interval_ms,
+            );
         }
     }
 
@@ -126,6 +134,30 @@ fn reads_use_one_relay_and_direct_probes_continue_at_the_idle_rate() {
         assert!(mirror.is_fresh_since(mirror.time_ms));
     }
     assert_eq!(direct_count, 2);
+}
+
+#[test]
+fn only_a_mirror_above_its_share_of_direct_probes_uses_a_relay() {
+    let mut mirror = Mirror::new();
+    mirror.direct_interval_ms = 200;
+    let mut count_direct_probes = |read_interval_ms: u64| {
+        let is_direct = |_: &u32| {
+            let idle_nonce = mirror.advance_ms(read_interval_ms - 50).direct_nonce;
+            let Output { direct_nonce, requests, .. } = mirror.start_read(&[]);
+            idle_nonce
+                .into_iter()
+                .chain(direct_nonce)
+                .for_each(|nonce| mirror.answer_probe(nonce, 0));
+            requests.iter().for_each(|&request| mirror.answer_request(request, request.1, &[0; 3]));
+            assert!(mirror.is_fresh_since(mirror.time_ms));
+            requests.is_empty()
+        };
+        // The first half lets the mirror adapt to the rate.
+        (0..200).filter(is_direct).filter(|&index| index >= 100).count()
+    };
+    let [rare, frequent, rare_again] = [250, 100, 250].map(&mut count_direct_probes);
+    assert_eq!((rare, rare_again), (100, 100));
+    assert!(frequent <= 5, "{frequent} direct probes in 10 s");
 }
 
 #[test]

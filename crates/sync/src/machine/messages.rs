@@ -84,13 +84,13 @@ impl SyncMachine {
             (None, _) => return self.events.counters.messages_rate_limited += 1,
             (Some(Message::Sync(message)), _) => self.handle_message(sender, message, byte_count),
             (
-                Some(Message::ProbeReply { nonce, height, prefers_relays }),
+                Some(Message::ProbeReply { nonce, height, direct_interval_ms }),
                 NodeId::Authority(authority),
             ) => {
                 if let Some(peer) = self.state.peers.get_mut(sender) {
                     peer.record_signed_height(height);
                 }
-                self.freshness.handle_reply(authority, nonce, height, prefers_relays)
+                self.freshness.handle_reply(authority, nonce, height, direct_interval_ms)
             }
             (
                 Some(Message::Freshness(FreshnessMessage::Reply(reply))),

@@ -231,7 +231,7 @@ impl SyncMachine {
                 state,
                 events,
                 &chunk,
-                self.freshness.are_relays_preferred,
+                self.freshness.are_relays_preferred(),
             ),
             Completion::ChunkLocated(None) => {}
             Completion::ClaimsChecked(proofs) => self.late_claims.handle_checked(events, proofs),

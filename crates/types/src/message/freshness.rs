@@ -48,13 +48,13 @@ impl From<NonceDigest> for RootTag {
     }
 }
 
-/// Returns how many times a second a busy authority sends a [`FreshnessBatch`] to each of its peers. That
-/// is at most 2,000 messages, whatever the number of mirrors.
+/// Returns how many times a second a busy authority sends a paced [`FreshnessBatch`] to each of its peers.
+/// That is at most 2,000 messages, whatever the number of mirrors, and as many again for its statements.
 pub fn compute_freshness_batch_rate(authority_count: usize) -> u64 {
     (2_000 / authority_count.max(10)) as u64
 }
 
-/// Returns the longest time for which a request waits for batches: its own, the echoes and the statements.
+/// Returns a bound on the time for which a request waits for paced batches: its own and the echoes.
 pub fn compute_relay_delay(authority_count: usize) -> Duration {
     Duration::from_secs(3) / compute_freshness_batch_rate(authority_count) as u32
 }

@@ -30,8 +30,9 @@ pub enum Message {
     ProbeReply {
         nonce: u64,
         height: CheckpointNumber,
-        /// Mirrors send more probes than the authority should answer one by one.
-        prefers_relays: bool,
+        /// A mirror whose mean interval between probes is shorter should use a relay. It is 0 while the
+        /// authority can answer the probes of all mirrors directly.
+        direct_interval_ms: u16,
     },
     Sync(SyncMessage),
     Freshness(FreshnessMessage),

@@ -1,17 +1,18 @@
 //! Freshness statements. Every authority signs them, and relays them to the mirrors that chose it.
 //!
-//! Requests, echoes and statements share one paced batch for each peer. So the messages between
-//! authorities do not grow with the number of mirrors, and each mirror talks to one authority.
+//! Requests and echoes share one paced batch for each peer. So the messages between authorities do not
+//! grow with the number of mirrors, and each mirror talks to one authority. A statement has a single
+//! recipient, so it is sent at once, with the echoes that are pending for that peer.
 
 mod demand;
 mod relay;
 mod signer;
 
-use std::{collections::BTreeMap, mem, ops::RangeInclusive, time::Duration};
+use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
 
 use quorumsync_types::{
     AuthorityIndex, FreshnessBatch, FreshnessMessage, FreshnessStatement, Message, NodeId, RootTag,
-    Signed, TokenBucket, compute_freshness_batch_rate,
+    TokenBucket, compute_freshness_batch_rate,
 };
 use rand::RngExt;
 
@@ -22,10 +23,10 @@ use crate::Action;
 
 /// How long the state of a root is kept: twice the time for which a read waits.
 const ROOT_LIFETIME: Duration = Duration::from_secs(2);
-/// Lets the request, the echoes and the statements of a lone root go out without delay.
+/// Lets the request and the echoes of a lone root go out without delay.
 const BATCH_BURST: u64 = 2;
 /// The cost of a batch, in percent. One root starts the batches of all authorities at once, and while
-/// they stay in phase, each of its three steps waits for a whole interval.
+/// they stay in phase, each of its steps waits for a whole interval.
 const BATCH_COST: RangeInclusive<u64> = 70..=130;
 
 pub(super) struct FreshnessService {
@@ -34,7 +35,8 @@ pub(super) struct FreshnessService {
     batch_budget: TokenBucket,
     /// For the next batch.
     echoes: Vec<RootTag>,
-    statements: BTreeMap<AuthorityIndex, Vec<Signed<FreshnessStatement>>>,
+    /// How many of `echoes` each peer has already received with a statement.
+    sent_echo_counts: BTreeMap<AuthorityIndex, usize>,
 }
 
 impl FreshnessService {
@@ -45,7 +47,7 @@ impl FreshnessService {
             signer: Signer::default(),
             batch_budget: TokenBucket::new(100 * batch_rate, BATCH_COST.end() * BATCH_BURST),
             echoes: Vec::new(),
-            statements: BTreeMap::new(),
+            sent_echo_counts: BTreeMap::new(),
         }
     }
 
@@ -107,9 +109,7 @@ impl FreshnessService {
     }
 
     fn get_batch_time(&self) -> Option<Duration> {
-        let has_content = self.relay.count_requests() > 0
-            || !self.echoes.is_empty()
-            || !self.statements.is_empty();
+        let has_content = self.relay.count_requests() > 0 || !self.echoes.is_empty();
         has_content.then(|| self.batch_budget.ready_at())
     }
 
@@ -121,16 +121,25 @@ impl FreshnessService {
             self.signer.add_request(now, recovery.get_continuity(), own_index, root);
             self.sign_statements(context, replica, recovery);
         }
-        let (era, echoes) = (context.era, mem::take(&mut self.echoes));
         for peer in context.committee.indexes().filter(|&index| index != own_index) {
-            let statements = self.statements.remove(&peer).unwrap_or_default();
-            if request.is_some() || !echoes.is_empty() || !statements.is_empty() {
-                let statements = statements.iter().map(relay::compact_statement).collect();
-                let batch =
-                    FreshnessBatch { era, request, leaf_count, echoes: echoes.clone(), statements };
-                let message = Message::Freshness(FreshnessMessage::Batch(batch));
-                context.push_action(Action::Send(peer.into(), message));
+            let batch = FreshnessBatch { request, leaf_count, ..self.create_batch(context, peer) };
+            if request.is_some() || !batch.echoes.is_empty() {
+                send_batch(context, peer, batch);
             }
+        }
+        self.echoes.clear();
+        self.sent_echo_counts.clear();
+    }
+
+    /// Returns a batch with the echoes that `peer` lacks, and counts them as sent.
+    fn create_batch(&mut self, context: &Context, peer: AuthorityIndex) -> FreshnessBatch {
+        let sent_count = self.sent_echo_counts.insert(peer, self.echoes.len()).unwrap_or(0);
+        FreshnessBatch {
+            era: context.era,
+            request: None,
+            leaf_count: 0,
+            echoes: self.echoes[sent_count..].to_vec(),
+            statements: Vec::new(),
         }
     }
 
@@ -140,11 +149,18 @@ impl FreshnessService {
         let Some(height) = recovery.find_probe_height(replica) else { return };
         for (relay, root) in requests {
             let statement = context.sign(FreshnessStatement { era: context.era, root, height });
+            let statement = relay::compact_statement(&statement);
             if relay == context.index {
-                self.relay.add_statement(context, relay, relay::compact_statement(&statement));
+                self.relay.add_statement(context, relay, statement);
             } else {
-                self.statements.entry(relay).or_default().push(statement);
+                let batch = self.create_batch(context, relay);
+                send_batch(context, relay, FreshnessBatch { statements: vec![statement], ..batch });
             }
         }
     }
+}
+
+fn send_batch(context: &mut Context, peer: AuthorityIndex, batch: FreshnessBatch) {
+    let message = Message::Freshness(FreshnessMessage::Batch(batch));
+    context.push_action(Action::Send(peer.into(), message));
 }

@@ -125,7 +125,7 @@ impl Inbound for Filter {
             self.byte_count.fetch_add(envelope.byte_count, Ordering::Relaxed);
             if let Message::Probe { nonce } = envelope.message {
                 let height = self.store.get_stored_through();
-                let reply = Message::ProbeReply { nonce, height, prefers_relays: false };
+                let reply = Message::ProbeReply { nonce, height, direct_interval_ms: 0 };
                 return self.send(envelope.sender, reply, Lease::default());
             }
         }
