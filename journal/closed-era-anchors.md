@@ -50,3 +50,20 @@ gained nothing: on a later build, the median of seeds 1 and 2 was 65.4 and 65.7 
 - A node on a false branch used to stay behind without a reason. An anchored window now proves the contradiction, so it reports a fork.
 - The archive's scrub does not anchor: at one object per 32 checkpoints, a year would block the archiver for a day. It compares each segment with its successor.
 - At first no anchor was saved. A mirror that was restarted more often than its era's headers took then made no progress, and each command fetched them all. Every 4,096th is now saved.
+
+## Receipts and proof files
+
+These were first left out, because they are checked offline. So retired keys could forge one for a verifier that knew the later era, and a retired
+authority could answer `submit` with a false receipt for an update that was signed up to `max_ttl_ms` after the era's end.
+
+| Option | Verdict |
+|---|---|
+| Put the headers up to the era's end into the file | 100 MB per day, and a file that was written before the end cannot have them |
+| The Merkle root above | It helps no file that was written before the end either: its path has to be fetched later |
+| Print a warning, and exit with 0 | Scripts read the exit status |
+| Fail as `unconfirmed`, unless a source supplies the headers or the user trusts closed eras | Chosen. The rule is that of reads, and no format changes |
+
+The report of a file is reachable only through `CertifiedFile`, which keeps every header on which it rests: one for balances, the last of a stream, and one per line of a statement.
+Eras that the file itself proves count too. A forger would omit them, so this protects nobody who has only genesis, but one rule gives the same verdict on a second check.
+
+**Cost.** A file of a closed era no longer verifies offline by default. A receipt that arrives just after a handover can take one more request to the same authority.

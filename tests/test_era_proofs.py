@@ -11,6 +11,7 @@ from typing import Any
 import httpx
 import pytest
 
+import quorumsync as qs
 from encoding import VerificationError
 from proofs import Header, Verifier
 from support import AUTHORITIES, MIRROR, Cluster, run_command, wait_until
@@ -70,3 +71,23 @@ def test_verifier_follows_a_change_of_the_committee(tmp_path: Path) -> None:
     assert verify_balance(old_reply).era == 0
     with pytest.raises(VerificationError, match="era 0 is not the newest"):
         verify_current(old_reply)
+
+
+def test_package_confirms_a_proof_file_of_a_closed_era(tmp_path: Path) -> None:
+    with ExitStack() as cleanup:
+        cluster, path = Cluster(tmp_path / "ledger", cleanup), tmp_path / "balances.jsonl"
+        url = cluster.get_url(MIRROR)
+        wait_until(
+            lambda: httpx.get(f"{url}/v1/accounts/1/balance?at_least=3").is_success,
+            "the mirror has checkpoint 3",
+        )
+        arguments = f"export balances {url} --as-of 1 --proof --genesis {cluster.genesis_path}"
+        with path.open("wb") as output:
+            run_command("quorumsync", *arguments.split(), stdout=output)
+        report = qs.Ledger(cluster.genesis_path).verify_file(path)
+        remove_authority_3(cluster)
+        ledger = qs.Ledger(cluster.genesis_path)
+        with pytest.raises(qs.VerificationError, match="unconfirmed: checkpoint 1 "):
+            ledger.verify_file(path)
+        assert qs.MirrorClient(ledger, url).verify_file(path) == report
+    assert qs.Ledger(cluster.genesis_path, trust_closed_eras=True).verify_file(path) == report

@@ -51,12 +51,17 @@ impl NodeClient {
         Ok(result?)
     }
 
-    /// Fetches the eras that the proofs of `reply` name. Their verification reports a failure.
+    /// Fetches the eras and the anchors that the proofs of `reply` need. Their verification reports a failure.
     pub(crate) async fn update_eras_for(&self, reply: &SubmitReply, eras: &EraTable) {
-        let mut proofs =
-            reply.proofs.iter().map_while(|it| it.decode_value::<InclusionProof>().ok());
-        if proofs.any(|proof| !eras.has_era_after(&proof.checkpoint.certificate.header)) {
+        let proofs = reply.proofs.iter().map_while(|it| it.decode_value::<InclusionProof>().ok());
+        let checkpoints = Vec::from_iter(proofs.map(|proof| proof.checkpoint));
+        if checkpoints.iter().any(|proof| !eras.has_era_after(&proof.certificate.header)) {
             let _ = self.update_eras(eras).await;
+        }
+        for proof in &checkpoints {
+            if self.verify_anchor(proof.get_header(), eras).await.is_err() {
+                break;
+            }
         }
     }
 }

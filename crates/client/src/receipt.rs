@@ -21,8 +21,13 @@ pub struct Receipt {
 
 impl Receipt {
     /// Verifies `proof` and returns a receipt for each update that it reveals.
+    ///
+    /// Retired keys can certify any checkpoint of their era, so a proof from a closed era fails with
+    /// [`InvalidData::MissingAnchor`] until `eras` has its anchor or trusts closed eras. Call this within
+    /// [`crate::NodeClient::verify_in_any_era`] to fetch the anchor.
     pub fn from_proof(proof: InclusionProof, eras: &EraTable) -> Result<Vec<Self>, InvalidData> {
         let (header, updates) = proof.verify(eras)?;
+        eras.verify_anchor(&header)?;
         let (checkpoint_digest, proof) = (header.compute_digest(), Arc::new(proof));
         let to_receipt = |ProvenUpdate { update, outcome, .. }| Self {
             id: update.id(),

@@ -2,9 +2,12 @@
 
 mod support;
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicUsize, Ordering},
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
 };
 
 use axum::{
@@ -12,7 +15,9 @@ use axum::{
     extract::{Path, Query},
     routing::{get, post},
 };
-use quorumsync_client::{NodeClient, api::*, open_era_file};
+use quorumsync_client::{
+    Client, MirrorClient, NodeClient, Receipt, RetryPolicy, api::*, open_era_file, proof_file::*,
+};
 use quorumsync_types::{testing::TestLedger, *};
 use support::*;
 
@@ -30,13 +35,13 @@ fn create_ledger(timestamp_ms: u64, era_count: u64) -> TestLedger {
     ledger
 }
 
-async fn serve_eras(eras: Arc<EraTable>) -> NodeClient {
+fn route_eras(eras: Arc<EraTable>) -> Router {
     let get_eras = async move |Query(ErasQuery { after })| {
         let transitions =
             eras.iter_transitions(EraNumber(after)).take(MAX_ERAS_PER_REPLY).collect();
         Json(ErasReply { newest: eras.get_current().number(), transitions })
     };
-    start_mirror(Router::new().route("/v1/eras", get(get_eras))).await
+    Router::new().route("/v1/eras", get(get_eras))
 }
 
 /// Answers at checkpoint 5 with the keys of genesis, whose holders pretend that their era goes on.
@@ -53,7 +58,7 @@ async fn era_file_keeps_a_chain_of_several_pages_and_never_shrinks() {
     let (ledger, directory) = (create_ledger(read_unix_ms(), 40), tempfile::tempdir().unwrap());
     let path = directory.path().join("eras.json");
     let [first, second] = [(); 2].map(|()| open_era_file(&ledger.genesis, &path).unwrap());
-    serve_eras(ledger.eras.clone()).await.update_eras(&first).await.unwrap();
+    start_mirror(route_eras(ledger.eras.clone())).await.update_eras(&first).await.unwrap();
     second.add_transitions(ledger.eras.iter_transitions(EraNumber::GENESIS).take(1)).unwrap();
     let reopened = open_era_file(&ledger.genesis, &path).unwrap();
     assert_eq!(reopened.get_current().digest, ledger.eras.get_current().digest);
@@ -68,7 +73,7 @@ async fn closed_era_gives_no_fresh_answer_and_proves_nothing_after_its_end() {
     let ledger = create_ledger(closed_at_ms, 1);
     // These limits hold without anchors.
     ledger.eras.trust_closed_eras();
-    let bounded = Consistency::Bounded(std::time::Duration::from_secs(60));
+    let bounded = Consistency::Bounded(Duration::from_secs(60));
     let as_of = Consistency::AsOf(CheckpointNumber(5));
     for (timestamp_ms, consistency, is_accepted) in [
         (closed_at_ms, Consistency::Current, false),
@@ -145,14 +150,93 @@ async fn closed_era_cannot_prove_a_current_header_as_the_ancestor_of_its_own() {
     assert!(format!("{error:?}").contains("parent header"), "{error:?}");
 }
 
-/// Returns the headers from checkpoint 5, which is that of `proof`, through checkpoint 1,000.
-fn extend_chain(proof: &Base64) -> Vec<CheckpointHeader> {
-    let first = proof.decode_value::<BalanceProof>().unwrap().checkpoint.certificate.header;
+/// Returns the headers from `first` through checkpoint 1,000.
+fn extend_chain(first: CheckpointHeader) -> Vec<CheckpointHeader> {
     let create_child = |parent: &CheckpointHeader| {
         let (number, parent_digest) = (parent.number.next(), parent.compute_digest());
         (number.0 <= 1_000).then_some(CheckpointHeader { number, parent_digest, ..*parent })
     };
     std::iter::successors(Some(first), create_child).collect()
+}
+
+/// Returns a ledger whose first era ends with the last of `headers`.
+fn close_chain(headers: &[CheckpointHeader]) -> TestLedger {
+    let ledger = TestLedger::new(1, 4, 2);
+    let (next, closing) = (ledger.describe_era(&[4], &[]), *headers.last().unwrap());
+    ledger.append_transition(ledger.create_transition(next, closing));
+    ledger
+}
+
+fn route_headers(headers: Vec<CheckpointHeader>) -> Router {
+    let get_headers = async move |Path(first): Path<u64>, Query(HeadersQuery { count })| {
+        encode(&headers[(first - headers[0].number.0) as usize..][..count as usize].to_vec())
+    };
+    Router::new().route("/v1/checkpoints/{first}/headers", get(get_headers))
+}
+
+#[tokio::test]
+async fn closed_era_gives_only_the_receipt_that_precedes_its_closing_header() {
+    let old_ledger = TestLedger::new(1, 4, 2);
+    let updates = [1, 2].map(|nonce| [create_transfer(&old_ledger, nonce, 1)]);
+    let proofs = updates.each_ref().map(|updates| prove_updates(&old_ledger, updates));
+    let headers = extend_chain(*proofs[0].checkpoint.get_header());
+    for (index, is_genuine) in [(0, true), (1, false)] {
+        let ledger = close_chain(&headers);
+        let offline = Receipt::from_proof(proofs[index].clone(), &ledger.eras);
+        assert_eq!(offline, Err(InvalidData::MissingAnchor(headers[0].number)));
+
+        let reply = SubmitReply {
+            ledger_id: ledger.eras.ledger_id(),
+            results: Vec::new(),
+            proofs: vec![Base64::from_value(&proofs[index])],
+        };
+        let router =
+            route_headers(headers.clone()).route("/v1/updates", post(async move || Json(reply)));
+        let client = Client::new(&ledger.genesis, vec![start_mirror(router).await.url().clone()]);
+        let timeout = Duration::from_secs(if is_genuine { 120 } else { 1 });
+        let policy = RetryPolicy { timeout, ..RetryPolicy::default() };
+        let client = client.unwrap().with_eras(ledger.eras.clone()).with_retry_policy(policy);
+        let result = client.submit(&updates[index]).await.remove(0);
+        assert_eq!(result.is_ok(), is_genuine, "{result:?}");
+    }
+}
+
+#[tokio::test]
+async fn proof_file_of_a_closed_era_is_unconfirmed_until_a_mirror_links_it() {
+    let (old_ledger, number) = (TestLedger::new(1, 4, 2), 5);
+    let create_balances = |timestamp_ms| {
+        let checkpoint = CheckpointNumber(number);
+        let reply =
+            create_balances_reply(&old_ledger, checkpoint, timestamp_ms, Consistency::Current);
+        let mut proof: BalanceProof = reply.proof.unwrap().decode_value().unwrap();
+        let header = CheckpointHeader { account_count: 1, ..*proof.checkpoint.get_header() };
+        proof.checkpoint.certificate = old_ledger.certify(header);
+        let (proof, next_proof, eras) = (Base64::from_value(&proof), None, Vec::new());
+        let line =
+            ProofLine::Balances(StateProof { checkpoint, timestamp_ms, proof, next_proof, eras });
+        let row = BalanceRow { checkpoint, account: AccountId(0), balance: Amount(5) };
+        format!("{}\n{}\n", serde_json::json!(line), serde_json::json!(row))
+    };
+    let create_stream = |timestamp_ms| encode_empty_line_at(&old_ledger, number, timestamp_ms);
+    for [genuine, forged] in [[2, 1].map(create_balances), [2, 1].map(create_stream)] {
+        let report = verify_proof_file(genuine.as_bytes(), &old_ledger.eras).unwrap();
+        let headers = extend_chain(match &report {
+            ProofReport::Balances { checkpoint, .. } => checkpoint.header,
+            ProofReport::Stream(stream) => stream.last.header,
+            ProofReport::Statement(_) => unreachable!(),
+        });
+        let ledger = close_chain(&headers);
+        let router = route_headers(headers).merge(route_eras(ledger.eras.clone()));
+        let mirrors = MirrorClient::from(start_mirror(router).await);
+        for (text, expected) in [(genuine, Some(report)), (forged, None)] {
+            let error = verify_proof_file(text.as_bytes(), &ledger.eras).unwrap_err();
+            assert!(matches!(error, ProofFileError::Unconfirmed { .. }), "{error}");
+
+            let eras = ledger.genesis.to_era_table();
+            let file = verify_file_certificates(text.as_bytes(), &eras).unwrap();
+            assert_eq!(mirrors.confirm_file(file, &eras).await.ok(), expected);
+        }
+    }
 }
 
 #[tokio::test]
@@ -162,18 +246,14 @@ async fn closed_era_proves_only_the_balance_that_precedes_its_closing_header() {
         let (ledger, consistency) = (TestLedger::new(1, 4, 2), Consistency::AsOf(number));
         create_balances_reply_with(&ledger, number, now_ms, consistency, balance)
     });
-    let chains = replies.each_ref().map(|reply| extend_chain(reply.proof.as_ref().unwrap()));
+    let chains = replies.each_ref().map(|reply| {
+        let proof: BalanceProof = reply.proof.as_ref().unwrap().decode_value().unwrap();
+        extend_chain(proof.checkpoint.certificate.header)
+    });
     for (reply_index, chain_index) in [(0, 0), (1, 0), (1, 1)] {
-        let ledger = TestLedger::new(1, 4, 2);
-        let (next, closing) = (ledger.describe_era(&[4], &[]), *chains[0].last().unwrap());
-        ledger.append_transition(ledger.create_transition(next, closing));
+        let ledger = close_chain(&chains[0]);
         let (reply, headers) = (replies[reply_index].clone(), chains[chain_index].clone());
-        let get_headers = async move |Path(first): Path<usize>, Query(HeadersQuery { count })| {
-            encode(&headers[first - 5..][..count as usize].to_vec())
-        };
-        let router = Router::new()
-            .route("/v1/balances", post(async move || Json(reply)))
-            .route("/v1/checkpoints/{first}/headers", get(get_headers));
+        let router = route_headers(headers).route("/v1/balances", post(async move || Json(reply)));
         let (mirror, consistency) = (start_mirror(router).await, Consistency::AsOf(number));
         match mirror.get_verified_balances(&[AccountId(0)], consistency, &ledger.eras).await {
             Ok(_) => assert_eq!(reply_index, 0),

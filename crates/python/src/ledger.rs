@@ -1,12 +1,17 @@
 //! `Ledger`.
 
-use std::{fs::File, io::BufReader, path::PathBuf, sync::Arc};
+use std::{
+    fs::File,
+    io::BufReader,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use pyo3::prelude::*;
 use quorumsync_client::{
     files::read_genesis,
     locate_era_file, open_era_file,
-    proof_file::{ProofFileError, verify_proof_file},
+    proof_file::{CertifiedFile, ProofFileError, verify_file_certificates},
 };
 use quorumsync_types::{EraTable, Genesis};
 
@@ -45,12 +50,30 @@ impl Ledger {
     }
 
     /// Verify a proof file offline, and return a text that says what it does and does not prove.
+    ///
+    /// A file about a closed era needs `MirrorClient.verify_file`, or `trust_closed_eras`.
     fn verify_file(&self, py: Python<'_>, path: PathBuf) -> PyResult<String> {
-        let result =
-            py.detach(|| verify_proof_file(BufReader::new(File::open(&path)?), &self.eras));
-        result.map(|report| report.to_string()).map_err(|error| match error {
-            ProofFileError::Io(error) => convert_file_error(&path, error),
-            error => VerificationError::new_err(format!("{}: {error}", path.display())),
-        })
+        let result = read_certified_file(py, &path, &self.eras)?.confirm_offline(&self.eras);
+        result.map(|report| report.to_string()).map_err(|error| convert_proof_error(&path, error))
     }
+}
+
+pub fn read_certified_file(
+    py: Python<'_>,
+    path: &Path,
+    eras: &EraTable,
+) -> PyResult<CertifiedFile> {
+    py.detach(|| verify_file_certificates(BufReader::new(File::open(path)?), eras))
+        .map_err(|error| convert_proof_error(path, error))
+}
+
+fn convert_proof_error(path: &Path, error: ProofFileError) -> PyErr {
+    let hint = match error {
+        ProofFileError::Io(error) => return convert_file_error(path, error),
+        ProofFileError::Unconfirmed { .. } => {
+            "; call MirrorClient.verify_file, or set trust_closed_eras"
+        }
+        _ => "",
+    };
+    VerificationError::new_err(format!("{}: {error}{hint}", path.display()))
 }

@@ -1,6 +1,6 @@
 //! `MirrorClient`.
 
-use std::sync::Arc;
+use std::{path::PathBuf, sync::Arc};
 
 use pyo3::{
     prelude::*,
@@ -19,7 +19,7 @@ use quorumsync_types::{AccountId, CheckpointNumber, EraTable};
 use crate::{
     arguments::{extract_consistency, extract_time, extract_urls},
     errors::{convert_client_error, create_value_error},
-    ledger::Ledger,
+    ledger::{Ledger, read_certified_file},
     records::{
         Record, create_balance, create_checkpoint, create_entries, create_record, create_update,
         format_name,
@@ -192,6 +192,12 @@ impl MirrorClient {
             file,
         );
         create_record(py, "Statement", fields)
+    }
+
+    /// Like `Ledger.verify_file`, but download the headers that link a closed era's checkpoints to its end.
+    fn verify_file(&self, py: Python<'_>, path: PathBuf) -> PyResult<String> {
+        let file = read_certified_file(py, &path, &self.eras)?;
+        Ok(self.run_read(py, || self.mirrors.confirm_file(file, &self.eras))?.to_string())
     }
 
     /// Follow the ledger from checkpoint `first`, with all updates or those of up to 1,000 `accounts`.

@@ -86,7 +86,8 @@ impl CertifiedLog {
             headers.truncate(range.iter_numbers().count());
             Ok(headers)
         };
-        self.eras.verify_anchor_with(header, read_headers).with_context(|| {
+        let fetched = self.history.fetch_anchor(header);
+        fetched.and_then(|()| self.eras.verify_anchor_with(header, read_headers)).with_context(|| {
             format!(
                 "checkpoint {} does not lead to the checkpoint that closed era {}, so retired keys may \
                  have signed it (--trust-closed-eras accepts a history that ends earlier)",

@@ -1,6 +1,4 @@
 //! Proves that a statement omits nothing, from all updates of its period.
-//!
-//! The keys of a closed era can certify any line of a statement, so every proven field is compared.
 
 use anyhow::{Result, bail, ensure};
 use quorumsync_client::proof_file::{ProvenCheckpoint, StatementEntry, StatementReport};
@@ -32,37 +30,22 @@ pub fn check_completeness(log: &CertifiedLog, statement: &StatementReport) -> Re
         bail!("the statement {verb} update {id} of checkpoint {checkpoint}")
     };
     let mut replay = Replay::load(log, statement.opening.header.number)?;
-    compare_checkpoint(log, &statement.opening, replay.get_header())?;
+    compare_checkpoint(&statement.opening, replay.get_header())?;
     replay.advance_through(statement.closing.header.number, list_entries, |entries| {
         entries.into_iter().try_for_each(&mut compare_entry)
     })?;
     if let Some(StatementEntry { id, checkpoint, .. }) = listed.next() {
         bail!("the statement invents update {id} of checkpoint {checkpoint}");
     }
-    compare_checkpoint(log, &statement.closing, replay.get_header())
+    compare_checkpoint(&statement.closing, replay.get_header())
 }
 
-/// `anchored` is the history's header of the same number.
-fn compare_checkpoint(
-    log: &CertifiedLog,
-    stated: &ProvenCheckpoint,
-    anchored: &CheckpointHeader,
-) -> Result<()> {
-    let (number, next_number) = (anchored.number, anchored.number.next());
+fn compare_checkpoint(stated: &ProvenCheckpoint, replayed: &CheckpointHeader) -> Result<()> {
     ensure!(
-        stated.header == *anchored,
-        "the statement and the history have different certified checkpoints {number}: the ledger has \
-         forked, or retired keys have signed the statement"
+        stated.header == *replayed,
+        "the statement and the history have different certified checkpoints {}: the ledger has \
+         forked, or retired keys have signed the statement",
+        replayed.number
     );
-    let is_next_in_closed_era = next_number < log.eras.get_current().first_checkpoint;
-    if let Some(stated_ms) = stated.next_timestamp_ms.filter(|_| is_next_in_closed_era) {
-        let next = log.read_header(next_number)?;
-        log.verify_anchor(&next)?;
-        ensure!(
-            stated_ms == next.timestamp_ms,
-            "the statement has {stated_ms} ms as the time of checkpoint {next_number}, expected {}",
-            next.timestamp_ms
-        );
-    }
     Ok(())
 }

@@ -29,6 +29,11 @@ pub trait History: Sync {
     /// Reads from `first` through the next checkpoint that has a certificate.
     fn read_window(&self, first: CheckpointNumber) -> Result<ManifestWindow>;
 
+    /// Adds the anchor of the certified `header`, if this source has a cheaper way than its windows.
+    fn fetch_anchor(&self, _header: &CheckpointHeader) -> Result<()> {
+        Ok(())
+    }
+
     /// Returns the chunks that match `manifest`, which is verified.
     fn read_chunks(&self, manifest: &Manifest) -> Result<Vec<Chunk>>;
 

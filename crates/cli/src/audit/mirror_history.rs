@@ -78,6 +78,11 @@ impl History for MirrorHistory {
         Ok(self.runtime.block_on(read)?.to_window())
     }
 
+    fn fetch_anchor(&self, header: &CheckpointHeader) -> Result<()> {
+        let read = self.mirrors.read_with_retries(|node| node.verify_anchor(header, &self.eras));
+        Ok(self.runtime.block_on(read)?)
+    }
+
     fn read_chunks(&self, manifest: &Manifest) -> Result<Vec<Chunk>> {
         let permit_count = manifest.chunks.len().min(MAX_PARALLEL_CHUNKS) as u32;
         let _permits = self.runtime.block_on(self.chunk_permits.acquire_many(permit_count))?;

@@ -118,14 +118,9 @@ impl Source {
         last: Option<CheckpointNumber>,
     ) -> Result<(CertifiedLog, CheckpointNumber)> {
         let (genesis, eras) = self.read_ledger()?;
-        let history = self.open_history(&genesis, &eras, last)?;
-        let log = CertifiedLog { genesis, eras, history };
+        let log = self.open_ledger_log(genesis, eras, last)?;
         let (held_through, path) = (log.history.get_manifests_through(), self.get_name());
         let committed_through = log.history.get_committed_through();
-        ensure!(
-            held_through.max(committed_through) > CheckpointNumber::GENESIS,
-            "{path} is not a data directory, or holds no checkpoint"
-        );
         if last.is_none() && committed_through < held_through {
             let note = format!(
                 "{path} has not yet committed checkpoints {} to {held_through}",
@@ -135,6 +130,23 @@ impl Source {
             eprintln!("note: {note}");
         }
         Ok((log, last.unwrap_or(committed_through)))
+    }
+
+    /// Adds the source's eras to `eras`. A mirror must have reached `last`.
+    pub fn open_ledger_log(
+        &self,
+        genesis: Genesis,
+        eras: Arc<EraTable>,
+        last: Option<CheckpointNumber>,
+    ) -> Result<CertifiedLog> {
+        let history = self.open_history(&genesis, &eras, last)?;
+        let newest = history.get_manifests_through().max(history.get_committed_through());
+        ensure!(
+            newest > CheckpointNumber::GENESIS,
+            "{} is not a data directory, or holds no checkpoint",
+            self.get_name()
+        );
+        Ok(CertifiedLog { genesis, eras, history })
     }
 
     pub fn require_manifests_through(

@@ -6,12 +6,14 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, bail, ensure};
-use quorumsync_client::proof_file::{ProofReport, verify_proof_file};
-use quorumsync_types::CheckpointNumber;
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use quorumsync_client::proof_file::{
+    CertifiedFile, ProofFileError, ProofReport, verify_file_certificates,
+};
+use quorumsync_types::{CheckpointNumber, EraTable};
 
 use super::source::Source;
-use crate::audit::{check_completeness, verify_log};
+use crate::audit::{CertifiedLog, check_completeness, verify_log};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -26,34 +28,50 @@ pub struct Arguments {
     /// Verify this statement instead, and read every update of its period to prove that it is complete
     #[arg(long, value_name = "FILE", conflicts_with_all = ["from", "through"])]
     statement: Option<PathBuf>,
+    /// Verify this proof file instead, and read only the headers that link it to the end of a closed era
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["from", "through", "statement"])]
+    proof_file: Option<PathBuf>,
 }
 
 impl Arguments {
     pub fn run(self) -> Result<()> {
-        let report = match (&self.statement, self.source.get_file_path()) {
-            (Some(path), _) => self.verify_statement(path)?,
-            (None, Some(path)) => {
-                let has_range = self.from.or(self.through).is_some();
-                ensure!(!has_range, "--from and --through do not apply to a proof file");
-                self.verify_file(path)?
-            }
-            (None, None) => return self.verify_history(),
+        let report = match (&self.statement, &self.proof_file, self.source.get_file_path()) {
+            (Some(path), _, _) => self.verify_statement(path)?,
+            (None, Some(path), _) => self.verify_with_source(path)?.0,
+            (None, None, Some(path)) => self.verify_offline(path)?,
+            (None, None, None) => return self.verify_history(),
         };
         Ok(writeln!(stdout(), "verified {report}")?)
     }
 
-    fn verify_file(&self, path: &Path) -> Result<ProofReport> {
+    fn verify_offline(&self, path: &Path) -> Result<ProofReport> {
+        let has_range = self.from.or(self.through).is_some();
+        ensure!(!has_range, "--from and --through do not apply to a proof file");
         let (_, eras) = self.source.read_ledger()?;
-        let verify_file =
-            || anyhow::Ok(verify_proof_file(BufReader::new(File::open(path)?), &eras)?);
-        verify_file().with_context(|| path.display().to_string())
+        let add_hint = |error| match error {
+            ProofFileError::Unconfirmed { .. } => anyhow!(
+                "{error}; run `quorumsync verify SOURCE --proof-file FILE` with a mirror, a data \
+                 directory or an archive, or pass --trust-closed-eras if those keys are destroyed"
+            ),
+            error => error.into(),
+        };
+        let result = read_certified_file(path, &eras)?.confirm_offline(&eras);
+        result.map_err(add_hint).with_context(|| path.display().to_string())
+    }
+
+    fn verify_with_source(&self, path: &Path) -> Result<(ProofReport, CertifiedLog)> {
+        let (genesis, eras) = self.source.read_ledger()?;
+        let file = read_certified_file(path, &eras)?;
+        let log = self.source.open_ledger_log(genesis, eras, Some(file.get_newest_checkpoint()))?;
+        let report = file.confirm_with(|header| log.verify_anchor(header));
+        Ok((report.with_context(|| path.display().to_string())?, log))
     }
 
     fn verify_statement(&self, path: &Path) -> Result<ProofReport> {
-        let ProofReport::Statement(mut statement) = self.verify_file(path)? else {
+        let (ProofReport::Statement(mut statement), log) = self.verify_with_source(path)? else {
             bail!("--statement {} is not a statement", path.display());
         };
-        let (log, _) = self.source.open_log(Some(statement.closing.header.number))?;
+        self.source.require_manifests_through(&log, statement.closing.header.number)?;
         check_completeness(&log, &statement)?;
         statement.is_complete = true;
         Ok(ProofReport::Statement(statement))
@@ -93,4 +111,10 @@ impl Arguments {
         }
         Ok(())
     }
+}
+
+fn read_certified_file(path: &Path, eras: &EraTable) -> Result<CertifiedFile> {
+    let read_file =
+        || anyhow::Ok(verify_file_certificates(BufReader::new(File::open(path)?), eras)?);
+    read_file().with_context(|| path.display().to_string())
 }

@@ -427,7 +427,7 @@ fn prove_branch(
 }
 
 #[test]
-fn comparison_with_the_history_exposes_a_statement_that_retired_keys_have_forged() {
+fn statement_of_a_closed_era_passes_only_if_the_history_confirms_each_line() {
     let ledger = TestLedger::new(1, 4, 2);
     let (checkpoints, era_file) = build_closed_era(&ledger);
     let child = CheckpointHeader {
@@ -436,6 +436,8 @@ fn comparison_with_the_history_exposes_a_statement_that_retired_keys_have_forged
     };
     let root = store_checkpoints(&ledger, checkpoints);
     fs::write(root.path().join("eras.json"), era_file).unwrap();
+    fs::create_dir(root.path().join("unaware")).unwrap();
+    fs::copy(root.path().join("genesis.json"), root.path().join("unaware/genesis.json")).unwrap();
     let genuine = prove_branch(&ledger, &[(0, 10), (1, 10), (2, 10)]);
     let compare =
         |opening: &StatementBalance, entries: &[&ProofLine], closing: &StatementBalance| {
@@ -443,9 +445,17 @@ fn comparison_with_the_history_exposes_a_statement_that_retired_keys_have_forged
             let lines = [&[&ends[0]], entries, &[&ends[1]]].concat();
             let lines = lines.iter().map(|line| serde_json::to_string(line).unwrap() + "\n");
             fs::write(root.path().join("statement.jsonl"), String::from_iter(lines)).unwrap();
-            let mut command = create_command("verify statement.jsonl --genesis genesis.json");
-            run_command(command.current_dir(&root)).unwrap();
-            run_audit(&root, "verify --statement statement.jsonl").err().unwrap_or_default()
+            let verify_offline = |genesis_path| {
+                let arguments = format!("verify statement.jsonl --genesis {genesis_path}");
+                run_command(create_command(&arguments).current_dir(&root))
+            };
+            verify_offline("unaware/genesis.json").unwrap();
+            let error = verify_offline("genesis.json").unwrap_err();
+            assert!(error.contains("unconfirmed") || error.contains("end of the era"), "{error}");
+            let [linked, compared] = ["--proof-file", "--statement"]
+                .map(|option| run_audit(&root, &format!("verify {option} statement.jsonl")).err());
+            assert_eq!(linked, compared);
+            linked.unwrap_or_default()
         };
     let (opening, closing, entries) =
         (&genuine[0].0, &genuine[2].0, [&genuine[1].1, &genuine[2].1]);
@@ -462,7 +472,10 @@ fn comparison_with_the_history_exposes_a_statement_that_retired_keys_have_forged
         compare(opening, &[&other_amounts[1].1, &other_amounts[2].1], closing),
         compare(opening, &[entries[0], entries[1], &extra[2].1], closing),
         compare(opening, &entries, &later_closing),
+        compare(&prove_branch(&ledger, &[(7, 10)])[0].0, &entries, closing),
+        compare(opening, &entries, &other_amounts[2].0),
     ];
-    let expected = ["checkpoints 1", "alters update", "invents update", "time of checkpoint 4"];
-    assert!(errors.iter().zip(expected).all(|(error, text)| error.contains(text)), "{errors:?}");
+    for (error, number) in errors.iter().zip([2, 3, 3, 4, 1, 3]) {
+        assert!(error.contains(&format!("checkpoint {number} does not lead to")), "{errors:?}");
+    }
 }

@@ -250,8 +250,15 @@ async fn stopped_mirrors_and_new_clients_follow_a_replaced_committee() {
     operator.processes.initialize_nodes();
     operator.start_nodes().await;
     let old_receipt = operator.save_transfer(0).await;
+    let key = operator.processes.layout.ledger().get_account_key(AccountId(3)).clone();
+    files::write_key(&operator.directory.join("payer.key"), &key).unwrap();
+    operator
+        .run_command("sign --key payer.key --from 3 --to 4 --amount 1 --output signed.json")
+        .unwrap();
+    let printed_receipt = operator.run_command("submit --signed signed.json").unwrap();
     operator.processes.kill_nodes(&[MIRROR, NEW_MIRROR]).await;
     operator.replace_authority(0, 1);
+    assert_eq!(operator.run_command("submit --signed signed.json").unwrap(), printed_receipt);
     let checkpoint = operator.save_transfer(1).await.checkpoint;
 
     // The retired authority is the only node that this mirror knows.
@@ -278,9 +285,15 @@ async fn stopped_mirrors_and_new_clients_follow_a_replaced_committee() {
     let statement = operator.run_command(&arguments).unwrap();
     operator.forget_eras();
     fs::write(operator.directory.join("statement.jsonl"), statement).unwrap();
-    for source in
-        ["statement.jsonl", "../authority-1/data", &format!("{url} --through {checkpoint}")]
-    {
+    let error = operator.run_command("verify statement.jsonl").unwrap_err();
+    assert!(error.contains("unconfirmed: checkpoint"), "{error}");
+    for source in [
+        "statement.jsonl --trust-closed-eras",
+        &format!("{url} --proof-file statement.jsonl"),
+        "../authority-1/data --proof-file statement.jsonl",
+        "../authority-1/data",
+        &format!("{url} --through {checkpoint}"),
+    ] {
         operator.run_command(&format!("verify {source}")).unwrap();
     }
 }

@@ -2,7 +2,9 @@
 
 use std::{fmt, str::FromStr};
 
-use quorumsync_types::{AccountId, CheckpointNumber, EraTable, InvalidData, Nonce, require_match};
+use quorumsync_types::{
+    AccountId, CheckpointHeader, CheckpointNumber, EraTable, InvalidData, Nonce, require_match,
+};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -170,7 +172,7 @@ impl HistoryReply {
         };
         let mut positions = Vec::new();
         for (entries, proof) in groups {
-            positions.extend(verify_entries(entries.into_iter(), proof, eras)?);
+            positions.extend(verify_entries(entries.into_iter(), proof, eras)?.1);
         }
         let is_ordered = positions.is_sorted_by(|left, right| left < right);
         require_match(is_ordered, "the entries' order", number)?;
@@ -179,17 +181,18 @@ impl HistoryReply {
     }
 }
 
-/// Verifies that `proof` reveals exactly `entries`, which are in execution order. Returns their positions.
+/// Verifies that `proof` reveals exactly `entries`, which are in execution order. Returns their header
+/// and positions.
 pub(crate) fn verify_entries<'a>(
     mut entries: impl Iterator<Item = &'a HistoryRecord> + Clone,
     proof: &Base64,
     eras: &EraTable,
-) -> Result<Vec<HistoryCursor>, InvalidData> {
+) -> Result<(CheckpointHeader, Vec<HistoryCursor>), InvalidData> {
     let updates = Vec::from_iter(entries.clone().map(|entry| entry.update.clone()));
     let (header, indexes) = verify_records(&updates, Some(proof), eras)?;
     let has_time = entries.all(|entry| entry.timestamp_ms == header.timestamp_ms);
     require_match(has_time, "timestamp_ms", header.number)?;
-    Ok(indexes.into_iter().map(|index| HistoryCursor((header.number, index))).collect())
+    Ok((header, indexes.into_iter().map(|index| HistoryCursor((header.number, index))).collect()))
 }
 
 /// An update that the account paid, with any outcome, or an applied transfer that it received.

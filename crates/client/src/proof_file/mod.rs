@@ -1,9 +1,11 @@
 //! Files of JSON Lines that verify against genesis alone; see docs/formats.md.
 
+mod confirmation;
 mod report;
 mod statement;
 mod verification;
 
+pub use confirmation::CertifiedFile;
 use quorumsync_types::{
     AccountId, CheckpointHeader, CheckpointNumber, CheckpointProof, EraTable, EraTransition,
     InvalidData, require_match,
@@ -63,20 +65,21 @@ pub struct StateProof {
 }
 
 impl StateProof {
-    /// `header` is what `proof` has proven.
+    /// `header` is what `proof` has proven. Also returns the newest header, which fixes the other.
     fn verify_times(
         &self,
         header: CheckpointHeader,
         eras: &EraTable,
-    ) -> Result<ProvenCheckpoint, InvalidData> {
+    ) -> Result<(ProvenCheckpoint, CheckpointHeader), InvalidData> {
         let is_same = (self.checkpoint, self.timestamp_ms) == (header.number, header.timestamp_ms);
         require_match(is_same, "checkpoint or timestamp_ms", header.number)?;
         let verify_next = |proof: &Base64| {
             let next = proof.decode_value::<CheckpointProof>()?.verify(eras)?;
             let is_child = next.parent_digest == header.compute_digest();
-            require_match(is_child, "next_proof", header.number).map(|()| next.timestamp_ms)
+            require_match(is_child, "next_proof", header.number).map(|()| next)
         };
-        let next_timestamp_ms = self.next_proof.as_ref().map(verify_next).transpose()?;
-        Ok(ProvenCheckpoint { header, next_timestamp_ms })
+        let next = self.next_proof.as_ref().map(verify_next).transpose()?;
+        let next_timestamp_ms = next.map(|next| next.timestamp_ms);
+        Ok((ProvenCheckpoint { header, next_timestamp_ms }, next.unwrap_or(header)))
     }
 }

@@ -1,8 +1,8 @@
 //! An account's opening balance, updates and closing balance for a period.
 
 use quorumsync_types::{
-    AccountId, BalanceProof, CheckpointNumber, CheckpointProof, EraNumber, EraTable, InvalidData,
-    UpdateId, require_match,
+    AccountId, BalanceProof, CheckpointHeader, CheckpointNumber, CheckpointProof, EraNumber,
+    EraTable, InvalidData, UpdateId, require_match,
 };
 
 use super::{
@@ -27,6 +27,8 @@ pub(super) struct ProvenBalance {
     account: AccountId,
     balance: u64,
     checkpoint: ProvenCheckpoint,
+    /// That of `checkpoint`, or of the next if the line proves its time.
+    pub newest_header: CheckpointHeader,
 }
 
 impl StatementBalance {
@@ -34,8 +36,13 @@ impl StatementBalance {
         let proof = self.state.proof.decode_value::<BalanceProof>()?;
         let (header, balances) = proof.verify(eras, &[self.account])?;
         require_match(balances[0].unwrap_or(0) == self.balance.0, "the balance", header.number)?;
-        let checkpoint = self.state.verify_times(header, eras)?;
-        Ok(ProvenBalance { account: self.account, balance: self.balance.0, checkpoint })
+        let (checkpoint, newest_header) = self.state.verify_times(header, eras)?;
+        Ok(ProvenBalance {
+            account: self.account,
+            balance: self.balance.0,
+            checkpoint,
+            newest_header,
+        })
     }
 }
 

@@ -7,14 +7,14 @@ use std::{
 
 use pariter::IteratorExt;
 use quorumsync_types::{
-    BalanceProof, CheckpointHeader, Digest, EraTable, InvalidData, compute_balances_root,
-    require_match,
+    BalanceProof, CheckpointHeader, CheckpointNumber, Digest, EraNumber, EraTable, InvalidData,
+    compute_balances_root, require_match,
 };
 use serde::de::DeserializeOwned;
 
 use super::{
-    BalanceRow, ProofLine, ProofReport, ProvenCheckpoint, StatementBalance, StatementEntry,
-    StatementReport, StreamReport,
+    BalanceRow, CertifiedFile, ProofLine, ProofReport, ProvenCheckpoint, StatementBalance,
+    StatementEntry, StreamReport,
     statement::{ProvenBalance, RunningBalance},
 };
 use crate::{
@@ -33,36 +33,62 @@ pub enum ProofFileError {
     InvalidLine { line_number: usize, cause: InvalidData },
     #[error(transparent)]
     InvalidFile(#[from] InvalidData),
+    /// The file may be true. [`crate::MirrorClient::confirm_file`] decides that.
+    #[error(
+        "unconfirmed: checkpoint {checkpoint} is of the closed era {era}, whose retired keys could have \
+         signed this file"
+    )]
+    Unconfirmed { checkpoint: CheckpointNumber, era: EraNumber },
 }
 
 /// What a [`ProofLine`] proves by itself.
 enum ProvenLine {
-    Balances { checkpoint: ProvenCheckpoint, balances_root: Digest },
+    Balances {
+        checkpoint: ProvenCheckpoint,
+        balances_root: Digest,
+        newest_header: CheckpointHeader,
+    },
     Opening(ProvenBalance),
-    Entries(Vec<HistoryRecord>),
+    Entries(CheckpointHeader, Vec<HistoryRecord>),
     Closing(ProvenBalance),
-    Checkpoint { header: CheckpointHeader, listed_count: u64 },
+    Checkpoint {
+        header: CheckpointHeader,
+        listed_count: u64,
+    },
 }
 
 /// Verifies all balances of a checkpoint, a statement, or the lines of a stream with proofs. It adds
 /// the eras that the file proves to `eras`; a stream holds none.
+///
+/// A file about a closed era is [`ProofFileError::Unconfirmed`], unless `eras` has its anchors or trusts
+/// closed eras.
 pub fn verify_proof_file(
-    mut input: impl BufRead,
+    input: impl BufRead,
     eras: &EraTable,
 ) -> Result<ProofReport, ProofFileError> {
+    verify_file_certificates(input, eras)?.confirm_offline(eras)
+}
+
+/// Like [`verify_proof_file`], for a caller that can fetch the headers of closed eras.
+pub fn verify_file_certificates(
+    mut input: impl BufRead,
+    eras: &EraTable,
+) -> Result<CertifiedFile, ProofFileError> {
     let mut line = Vec::new();
     read_line(&mut input, &mut line)?;
     let first = verify_first_line(line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&line), eras)
         .map_err(|cause| ProofFileError::InvalidLine { line_number: 1, cause })?;
     match first {
-        ProvenLine::Balances { checkpoint, balances_root } => {
-            verify_balances(input, checkpoint, balances_root)
+        ProvenLine::Balances { checkpoint, balances_root, newest_header } => {
+            let report = verify_balances(input, checkpoint, balances_root)?;
+            Ok(CertifiedFile::new(report, vec![newest_header]))
         }
-        ProvenLine::Opening(opening) => {
-            verify_statement(input, opening, eras).map(ProofReport::Statement)
-        }
+        ProvenLine::Opening(opening) => verify_statement(input, opening, eras),
         ProvenLine::Checkpoint { header, listed_count } => {
-            verify_stream(input, header, listed_count, eras).map(ProofReport::Stream)
+            let report = verify_stream(input, header, listed_count, eras)?;
+            // Each line is the parent of the next.
+            let headers = vec![report.last.header];
+            Ok(CertifiedFile::new(ProofReport::Stream(report), headers))
         }
         _ => Err(InvalidData::malformed("statement", "its opening line is missing").into()),
     }
@@ -97,15 +123,17 @@ fn verify_statement(
     input: impl BufRead,
     opening: ProvenBalance,
     eras: &EraTable,
-) -> Result<StatementReport, ProofFileError> {
+) -> Result<CertifiedFile, ProofFileError> {
     let (mut running, mut closing) = (RunningBalance::new(opening), None);
-    let mut listed = Vec::new();
+    let (mut listed, mut headers) = (Vec::new(), vec![opening.newest_header]);
     let add_line = |line| match (line, closing) {
-        (ProvenLine::Entries(entries), None) => {
+        (ProvenLine::Entries(header, entries), None) => {
+            headers.push(header);
             listed.extend(entries.iter().map(StatementEntry::from));
             entries.iter().try_for_each(|entry| running.add_entry(entry))
         }
         (ProvenLine::Closing(balance), None) => {
+            headers.push(balance.newest_header);
             closing = Some(balance);
             Ok(())
         }
@@ -114,7 +142,7 @@ fn verify_statement(
     process_lines(input, |line| verify_line(line, eras), add_line)?;
     let closing = closing
         .ok_or_else(|| InvalidData::malformed("statement", "its closing line is missing"))?;
-    Ok(running.finish(closing, listed)?)
+    Ok(CertifiedFile::new(ProofReport::Statement(running.finish(closing, listed)?), headers))
 }
 
 fn verify_stream(
@@ -164,13 +192,13 @@ fn verify_line(line: &[u8], eras: &EraTable) -> Result<ProvenLine, InvalidData> 
     Ok(match decode_line(line)? {
         ProofLine::Balances(state) => {
             let proof = state.proof.decode_value::<BalanceProof>()?;
-            let checkpoint = state.verify_times(proof.verify(eras, &[])?.0, eras)?;
-            ProvenLine::Balances { checkpoint, balances_root: proof.balances_root }
+            let (checkpoint, newest_header) =
+                state.verify_times(proof.verify(eras, &[])?.0, eras)?;
+            ProvenLine::Balances { checkpoint, balances_root: proof.balances_root, newest_header }
         }
         ProofLine::Opening(balance) => ProvenLine::Opening(balance.verify(eras)?),
         ProofLine::Entries { entries, proof } => {
-            verify_entries(entries.iter(), &proof, eras)?;
-            ProvenLine::Entries(entries)
+            ProvenLine::Entries(verify_entries(entries.iter(), &proof, eras)?.0, entries)
         }
         ProofLine::Closing(balance) => ProvenLine::Closing(balance.verify(eras)?),
         ProofLine::Checkpoint(line) => ProvenLine::Checkpoint {
