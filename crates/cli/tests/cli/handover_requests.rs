@@ -30,6 +30,8 @@ async fn no_request_to_a_remaining_node_fails_at_a_handover() {
         repeat_request(async || {
             let reply = reqwest::get(node.url().join("readyz").unwrap()).await.unwrap();
             assert_eq!(reply.status(), 200, "{}", reply.text().await.unwrap());
+            let status = node.get_status().await.unwrap();
+            assert!(status.is_ready(), "{:?}", status.problems);
         })
         .await
     };

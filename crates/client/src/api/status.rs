@@ -55,7 +55,9 @@ impl StatusReply {
     pub(crate) fn with_implied_problems(mut self) -> Self {
         if self.problems.is_empty() {
             let inactivity = self.authority.as_ref().and_then(|authority| match authority.phase {
-                AuthorityPhase::Starting => Some("starting".to_owned()),
+                AuthorityPhase::Starting if !authority.is_in_handover => {
+                    Some("starting".to_owned())
+                }
                 AuthorityPhase::Fenced => Some("fenced".to_owned()),
                 _ => authority.describe_inactivity(),
             });
