@@ -366,6 +366,11 @@ fn offline_commands_refuse_unsafe_and_mistyped_changes() {
         ("--promote 1".to_owned(), "authority 1 is not a standby"),
         ("--remove 0,1,2,3".to_owned(), "0 members"),
         ("--move 1=example".to_owned(), "\"example\" is not host:port"),
+        ("--move 1=0.0.0.0:7400".to_owned(), "peers cannot dial \"0.0.0.0:7400\""),
+        ("--move 1=[::]:7400".to_owned(), "peers cannot dial"),
+        ("--move 1=example:0".to_owned(), "peers cannot dial"),
+        ("--move 1=first:1 --move 1=second:1".to_owned(), "--move: 1 occurs twice"),
+        (format!("--operator-keys {old_key},{old_key}"), "occurs twice"),
         ("--stream-rate 0".to_owned(), "stream_rate: 0 is outside"),
         ("--valid-for 8days".to_owned(), "expires_at_ms"),
         ("--ready-count 2".to_owned(), "--ready-count 2 is outside 3 to 4"),
@@ -382,6 +387,16 @@ fn offline_commands_refuse_unsafe_and_mistyped_changes() {
     for (index, is_complete) in [(0, false), (0, false), (1, false), (2, true)] {
         let output = operator.approve_change(&first, index).unwrap();
         assert_eq!(output.contains("ready to submit"), is_complete, "{output}");
+    }
+    let mut altered: ApprovedEraChange =
+        files::read_json(&operator.directory.join(&first)).unwrap();
+    altered.change.next.stream_rate += 1;
+    altered.approvals.truncate(1);
+    files::write_json(&operator.directory.join("altered.json"), &altered).unwrap();
+    for result in
+        [operator.run_command("era show altered.json"), operator.approve_change("altered.json", 3)]
+    {
+        assert!(result.unwrap_err().contains("authority 0 has not signed this change"));
     }
     let (second, _) = operator.propose_change("--remove 2").unwrap();
     let error = operator.approve_change(&second, 0).unwrap_err();

@@ -4,8 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AuthorityIndex, CheckpointNumber, Digest, Domain, EraDescriptor, EraDigest, EraTable,
-    InvalidData, LedgerId, SecretKey, Signable, Signed,
+    AuthorityIndex, CheckpointNumber, Digest, Domain, Era, EraAuthority, EraDescriptor, EraDigest,
+    EraTable, InvalidData, LedgerId, SecretKey, Signable, Signed,
 };
 
 /// Seven days. An approval cannot be withdrawn, so it must not stay usable for long.
@@ -105,11 +105,10 @@ impl ApprovedEraChange {
             return reject("signers are not strictly ascending".into());
         }
         let parent = eras.get_parent(&change.next)?;
-        let first_new_index = eras.count_indexes(parent.number());
-        let joiners =
-            change.next.iter_authorities().filter(|new| new.index.as_usize() >= first_new_index);
         let has_signed = |index| approvals.iter().any(|approval| approval.signer == index);
-        if let Some(joiner) = joiners.clone().find(|joiner| !has_signed(joiner.index)) {
+        if let Some(joiner) =
+            self.iter_joiners(eras, parent).find(|joiner| !has_signed(joiner.index))
+        {
             return reject(format!("the new authority {} has not signed", joiner.index));
         }
         let member_count = parent.committee.indexes().filter(|&index| has_signed(index)).count();
@@ -119,17 +118,33 @@ impl ApprovedEraChange {
                 "{member_count} members have signed, but the quorum is {quorum}"
             ));
         }
+        self.verify_signatures(eras)
+    }
+
+    /// Checks that each of `approvals` is a signature of this change, however few there are.
+    pub fn verify_signatures(&self, eras: &EraTable) -> Result<(), InvalidData> {
+        let Self { change, approvals } = self;
+        let parent = eras.get_parent(&change.next)?;
         let expected = change.to_approval();
         let digest = expected.compute_signing_digest(eras.ledger_id());
         for Signed { signer, body, signature } in approvals {
-            let joiner = joiners.clone().find(|joiner| joiner.index == *signer);
+            let joiner = self.iter_joiners(eras, parent).find(|joiner| joiner.index == *signer);
             let key =
                 joiner.map_or_else(|| parent.committee.get_key(*signer), |new| Ok(new.key))?;
             if *body != expected || key.verify(digest, signature).is_err() {
-                return reject(format!("authority {signer} has not signed this change"));
+                let detail = format!("authority {signer} has not signed this change");
+                return Err(InvalidData::malformed("approvals", detail));
             }
         }
         Ok(())
+    }
+
+    fn iter_joiners(&self, eras: &EraTable, parent: &Era) -> impl Iterator<Item = &EraAuthority> {
+        let first_new_index = eras.count_indexes(parent.number());
+        self.change
+            .next
+            .iter_authorities()
+            .filter(move |new| new.index.as_usize() >= first_new_index)
     }
 }
 

@@ -60,7 +60,7 @@ fn list_settings(era: &EraDescriptor) -> [(&'static str, String); 4] {
     ]
 }
 
-/// Returns the era that a valid `approved.change` closes.
+/// Returns the era that `approved.change` closes, if the change and its signatures so far are valid.
 pub fn find_parent<'a>(approved: &ApprovedEraChange, eras: &'a EraTable) -> Result<&'a Era> {
     match approved.change.validate(eras) {
         Err(error @ InvalidData::UnknownEra(_)) => {
@@ -68,6 +68,8 @@ pub fn find_parent<'a>(approved: &ApprovedEraChange, eras: &'a EraTable) -> Resu
         }
         result => result?,
     }
+    // Otherwise a signer would take the listed signers for those of an altered change.
+    approved.verify_signatures(eras)?;
     eras.get_era(EraNumber(approved.change.next.number.0 - 1)).context("the parent era is missing")
 }
 

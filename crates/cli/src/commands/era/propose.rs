@@ -1,6 +1,9 @@
 //! `era propose`.
 
-use std::{path::PathBuf, str::FromStr, time::Duration};
+use std::{
+    collections::HashSet, fmt::Display, hash::Hash, net::SocketAddr, path::PathBuf, str::FromStr,
+    time::Duration,
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use quorumsync_client::parse_public_key;
@@ -64,8 +67,14 @@ pub struct Arguments {
 }
 
 fn parse_address(text: &str) -> Result<String> {
-    validate_address("address", text.trim())?;
-    Ok(text.trim().to_owned())
+    let address = text.trim();
+    validate_address("address", address)?;
+    let is_wildcard = address.parse::<SocketAddr>().is_ok_and(|it| it.ip().is_unspecified());
+    ensure!(
+        !is_wildcard && !address.ends_with(":0"),
+        "peers cannot dial {address:?}; give the host and port at which they reach this authority"
+    );
+    Ok(address.to_owned())
 }
 
 fn parse_joiner(text: &str) -> Result<(PublicKey, String)> {
@@ -94,8 +103,22 @@ fn take_authority(list: &mut Vec<EraAuthority>, index: AuthorityIndex) -> Option
     list.extract_if(.., |authority| authority.index == index).next()
 }
 
+fn require_distinct<T: Copy + Display + Eq + Hash>(
+    option: &str,
+    mut values: impl Iterator<Item = T>,
+) -> Result<()> {
+    let mut seen = HashSet::new();
+    match values.find(|&value| !seen.insert(value)) {
+        Some(value) => bail!("{option}: {value} occurs twice"),
+        None => Ok(()),
+    }
+}
+
 impl Arguments {
     pub fn run(self) -> Result<String> {
+        require_distinct("--move", self.moves.iter().map(|(index, _)| index))?;
+        require_distinct("--remove", self.remove.iter())?;
+        require_distinct("--operator-keys", self.operator_keys.iter())?;
         let eras = self.ledger.read_eras()?;
         let mut next = eras.get_current().create_successor();
         self.edit_addresses(&mut next)?;
