@@ -1,8 +1,7 @@
 # Past runs
 
-These are the full results behind [docs/performance.md](../docs/performance.md), which has the commands and repeats the
-headline figures, and the runs that it leaves out. Each describes the commit that it names. None was made with the
-present sync scheduler.
+Results that [docs/performance.md](../docs/performance.md) has replaced or leaves out. Each describes the commit that it names.
+All but the last section predate version 0.2.0.
 
 ## Freshness and throughput
 
@@ -134,7 +133,7 @@ the shares were 69, 50 and 87%.
 
 ## Reconciliation
 
-`bench reconcile` drew [this plot](../docs/reconcile.svg) from the following runs.
+`bench reconcile` drew [this plot](reconcile-c65446b.svg) from the following runs.
 
 A mirror process and one source, on a 1 Gbit/s link with a 2 ms round trip. Updates are lost at random from
 the feed of one checkpoint of 20,000. Each figure is the median of seeds 1741 to 1743, at commit `c65446b` on an
@@ -397,3 +396,68 @@ In `reads-then-peak.toml` the committee peaks at **100,500 updates/s**, limited 
 
 `combined-then-failures.toml` triples the load to 60,000 updates/s, then kills a quarter of the mirrors and a zone's 13
 authorities. Surviving mirrors were `behind` for up to 3.0 s, which **misses** the target of 2 s.
+
+## Small herds and the sweep, before the present scheduler
+
+Peer protocol version 4, on real processes on one 8-core virtual machine, with debug builds and one or two runs each:
+
+| Scenario | Slowest mirror |
+|---|---|
+| `restart-herd`; `herd/all` | 1.17; 1.09 and 1.11 x floor + 2 s |
+| A herd under dripping peers; under flooding peers | 1.15 and 1.14 x floor + 2 s |
+| A herd in waves; on mixed links; on thin links | 0.96, 1.03 and 1.10 x floor + 2 s |
+| `herd/faulty-sources` | 3.4 times as long as with honest sources, **missing** 1.1. The figure probably includes the next phase's outage |
+| Every mirror paused, on thin links | 1.5 x floor + 3.4 and 4.3 s, **missing** 1.5 x floor + 3 s |
+| A burst of load | 1.5 x floor + 13.0 s, **missing** the same target |
+| Adaptive attackers | 1.45 x floor + 3.6 and 8.7 s, **missing** 1.45 x floor + 2 s |
+
+In the simulator, 112 of the 400 overloads of `quorumsync-harness sweep --count 200` with `--seed 0` and `--seed 1000` **missed** a target: 85 download
+5% or more twice, and 43 recover late. None penalizes an honest peer. Seed 1186 ends with mirrors behind.
+A small change to the scheduler moves these counts by a few seeds.
+Those counts, and the figures in the next table, predate the present scheduler. These simulated **misses** were expected failures in `make test`:
+
+| Case | Measured | Target |
+|---|---|---|
+| Slowest mirror after a pause of all, on thin links | 13.3 s; 10.8 to 26.4 s over 16 seeds | 6.5 s |
+| The same after an outage | 12.3 s; 7.2 to 12.3 s over 8 seeds | 6.9 s |
+| The same for 30 mirrors that share 4 authorities, on links of 24 Mbit/s | 21.2 s | 16.1 s |
+| A herd behind thin links between zones, which other mirrors flood | 21.4 s | 17.5 s |
+| A start from a snapshot at a round trip of 300 ms | 6.9 s | 3.3 s |
+
+## Version 0.2.0, up to commit 93abcc0f
+
+With 10 million accounts, the first proof at an earlier checkpoint took 0.1 to 0.4 s and later ones under 2 ms.
+`balance 0-9999999 --verify` took 11 s, `export balances URL --proof` 1.1 to 2.5 s, and `verify` of that file 0.9 to 1.3 s. The first is one run and the others three, of
+`testnet --authorities 1 --accounts 10000000 --load 20000` on the busy 32-core machine.
+
+A mirror kept 256 unfiltered streams live at 20,000 updates/s, and sent 3.8 GB/s on 2 cores in two runs, or with proofs 7.4 GB/s on 4 in one. That is
+`scripts/measure_streams.py target/release/quorumsync --seconds 15` over loopback on a 32-core machine.
+
+At the default `limit`, a history page costs a mirror 0.7 to 1.0 ms of CPU time for 100 entries of a busy account, and 3.2 to 4.0 ms for 70 entries that each lie in
+another chunk. With proofs it is 1.6 ms, and 4.3 ms for 9 entries. That is two runs of 500 requests at random cursors, on 900,000 cached updates on the busy 32-core machine.
+
+`update --verify` of an expired ID took 0.7 to 1.0 s and 3.6 MB in three runs, after 185 s of `testnet --authorities 1 --load 20000`
+that saved 16,000 updates/s, on the 32-core machine under heavy other load.
+
+`taskset -c 4-31 quorumsync-harness bench probes` measures one authority of an idle ledger on four cores. Its mirrors are **stand-ins**, which use the real
+transport and messages and probe 20 times a second. Bytes are TCP payload.
+
+| An authority's load | 200 mirrors | 2,000 mirrors | Rise; the target is 0.25 cores and 20 Mbit/s | Answer at 2,000: median, p99 |
+|---|---|---|---|---|
+| With [relays](../docs/freshness.md#relays), as by default; one run | 0.33 cores, 18 Mbit/s | 0.49 cores, 35 Mbit/s | **0.16 cores, 18 Mbit/s** | 39, 69 ms |
+| With direct probes only; medians of three | 0.32 cores, 7 Mbit/s | 1.82 cores, 20 Mbit/s | 1.5 cores, 13 Mbit/s | 0.6, 4 ms |
+
+So where relays are in use, a plain `current` read is about 40 ms slower than with direct probes, which **misses** the aim of no loss. Raise
+`sync.max_direct_probes_per_s` to spend the authorities' CPU time instead.
+
+In `bench proved-reads --readers 1600`, a mirror on four cores served **26,300 reads with a nonce per second**, with a p99 of 97 ms (one run; the target is 20,000). The client
+library verified each. At 33,000 a second it refused 0.1% of one client's reads.
+
+The **scaled-down** `scenarios/latency/proved-reads.toml`, with 12 mirrors and 4,000 updates/s, repeats the runs that gave these latencies, one each unless a range is given.
+They predate the staggering of the authorities' batches, which took 20 ms off a relayed probe.
+
+| `current` read, p99 | One zone | Three zones, 50 ms apart |
+|---|---|---|
+| With a nonce; the targets are 150 and 300 ms | 126 to 143 ms | 226 ms |
+| Without, by direct probes | 76 ms | |
+| Without, through relays | 126 ms | |
