@@ -16,7 +16,7 @@ dist: build
 	tar --create --gzip --file dist/$(ARCHIVE).tar.gz \
 		--transform 's,^target/release,bin,;s,^,$(ARCHIVE)/,' \
 		target/release/quorumsync target/release/quorumsync-harness \
-		README.md CHANGELOG.md deploy docs examples scenarios
+		README.md CHANGELOG.md deploy docs examples journal scenarios
 
 lint:
 	cargo fmt --all --check
