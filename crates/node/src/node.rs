@@ -187,6 +187,8 @@ impl Node {
         let mut options = settings.to_store_options();
         options.pipeline_byte_count = memory.fit_buffer(options.pipeline_byte_count);
         if identity.node_id().is_authority() {
+            // The ledger's durability rests on the authorities' copies.
+            options.is_scrub_by_digest = true;
             // The receipts of one request need most chunks of a checkpoint.
             let checkpoint_byte_count = Limits::new(eras.get_current()).max_cut_bytes as usize;
             options.chunk_cache_byte_count =

@@ -36,7 +36,7 @@ impl DataDirectory {
         length: usize,
     ) -> Result<Option<Bytes>> {
         let Some(file) = self.open_readable(path)? else { return Ok(None) };
-        self.check_read(path, file.file.read_from_device(offset, length))
+        file.read_from_device(offset, length)
     }
 
     /// Replaces `path` unless its content is `expected`. A full disk leaves that to the next call.

@@ -7,6 +7,7 @@ use std::{
     sync::Arc,
 };
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use quorumsync_types::align_end;
 
@@ -57,14 +58,18 @@ impl DataFile {
         Ok(self.directory.check_read(&self.path, self.file.read_at(offset, buffer))?.is_some())
     }
 
+    /// See [`DataDirectory::read_from_device`].
+    pub(crate) fn read_from_device(&self, offset: u64, length: usize) -> Result<Option<Bytes>> {
+        self.directory.check_read(&self.path, self.file.read_from_device(offset, length))
+    }
+
     /// Like [`Self::read_into`] for a large range that is read once. It does not fill the page cache.
     pub(crate) fn read_uncached_into(&self, offset: u64, buffer: &mut [u8]) -> Result<bool> {
         let padding = offset as usize % BLOCK_SIZE;
         let parts = buffer.chunks_mut(DIRECT_READ_BYTES).enumerate();
         check_all_in_parallel(parts, DIRECT_READ_THREAD_COUNT, |(index, part)| {
             let block_offset = offset + (index * DIRECT_READ_BYTES) as u64 - padding as u64;
-            let result = self.file.read_from_device(block_offset, padding + part.len());
-            let bytes = self.directory.check_read(&self.path, result)?;
+            let bytes = self.read_from_device(block_offset, padding + part.len())?;
             Ok(bytes.map(|bytes| part.copy_from_slice(&bytes[padding..])).is_some())
         })
     }

@@ -43,6 +43,8 @@ const BLOCKS_PER_SEGMENT: u64 = 16_384;
 const MIN_FULL_SEGMENT_BYTES: u64 = (1 + BLOCKS_PER_SEGMENT) * BLOCK_SIZE as u64;
 /// Bounds the buffer of one write or read. This divides a segment.
 const MAX_WRITE_BLOCKS: u64 = 4096;
+/// Such a buffer stays in the CPU's cache, and the allocator reuses it instead of touching new pages.
+const CHUNKS_PER_SCRUB_READ: usize = 3;
 
 const SEAL_KIND: FileKind = *b"QSCS";
 /// The seal is in the header block, in another sector than the envelope.
@@ -107,6 +109,13 @@ impl ChunkSlot {
 
     fn verify_bytes(&self, bytes: Bytes) -> Option<VerifiedChunk> {
         VerifiedChunk::new(self.position, &self.descriptor, Chunk::parse(bytes).ok()?).ok()
+    }
+
+    /// `blocks` are those of this slot.
+    fn is_content_intact(&self, blocks: &[u8], is_by_digest: bool) -> bool {
+        let (bytes, padding) = blocks.split_at(self.descriptor.byte_count as usize);
+        (!is_by_digest && padding.starts_with(&self.compute_checksum(crc32fast::hash(bytes))))
+            || ChunkDigest::compute(bytes) == self.descriptor.digest
     }
 
     fn get_file_offset(&self) -> u64 {
@@ -380,26 +389,31 @@ impl ChunkLog {
     }
 
     /// Returns those of the `slots`, each of which is continued by the next, whose chunks the device
-    /// does not hold. It neither uses nor fills the page cache.
-    pub(super) fn find_damaged(&self, slots: &[ChunkSlot]) -> Result<Vec<ChunkPosition>> {
-        let (Some(first), Some(last)) = (slots.first(), slots.last()) else {
-            return Ok(Vec::new());
+    /// does not hold. It neither uses nor fills the page cache. See [`super::StoreOptions::is_scrub_by_digest`].
+    pub(super) fn find_damaged(
+        &self,
+        slots: &[ChunkSlot],
+        is_by_digest: bool,
+    ) -> Result<Vec<ChunkPosition>> {
+        let (mut damaged, mut groups) =
+            (Vec::new(), Vec::from_iter(slots.chunks(CHUNKS_PER_SCRUB_READ).rev()));
+        let Some(first) = slots.first() else { return Ok(damaged) };
+        let Some((file, _)) = self.open_slot(first)? else {
+            return Ok(slots.iter().map(|slot| slot.position).collect());
         };
-        let get_range = |slot: &ChunkSlot| {
-            let start = (slot.start_block - first.start_block) as usize * BLOCK_SIZE;
-            start..start + slot.descriptor.byte_count as usize
-        };
-        let (path, length) = (format_path(first.get_segment()), get_range(last).end);
-        let bytes = self.directory.read_from_device(&path, first.get_file_offset(), length)?;
-        let mut damaged = Vec::new();
-        for slot in slots {
-            let is_intact = match &bytes {
-                Some(bytes) => {
-                    ChunkDigest::compute(&bytes[get_range(slot)]) == slot.descriptor.digest
+        while let Some(group) = groups.pop() {
+            let length = group.iter().map(ChunkSlot::get_padded_length).sum();
+            match (file.read_from_device(group[0].get_file_offset(), length)?, group) {
+                (Some(mut bytes), _) => {
+                    for slot in group {
+                        let blocks = bytes.split_to(slot.get_padded_length());
+                        let is_intact = slot.is_content_intact(&blocks, is_by_digest);
+                        damaged.extend((!is_intact).then_some(slot.position));
+                    }
                 }
-                None => slots.len() > 1 && self.find_damaged(&[*slot])?.is_empty(),
-            };
-            damaged.extend((!is_intact).then_some(slot.position));
+                (None, [slot]) => damaged.push(slot.position),
+                (None, _) => groups.extend(group.chunks(1).rev()),
+            }
         }
         Ok(damaged)
     }

@@ -87,6 +87,9 @@ pub struct StoreOptions {
     /// The memory for chunks on their way through the store: a third for decoded chunks that await
     /// execution, and the rest for the caller's queue of chunks to write.
     pub pipeline_byte_count: usize,
+    /// Whether the scrub hashes every chunk. Otherwise it hashes only those that fail their CRC, which
+    /// costs a fifth as much, but a peer that served a chunk can choose one damaged form that passes.
+    pub is_scrub_by_digest: bool,
 }
 
 impl Default for StoreOptions {
@@ -97,6 +100,7 @@ impl Default for StoreOptions {
             has_archive: false,
             chunk_cache_byte_count: 8 << 20,
             pipeline_byte_count: 384 << 20,
+            is_scrub_by_digest: false,
         }
     }
 }

@@ -8,9 +8,6 @@ use quorumsync_types::ChunkPosition;
 use super::{Shared, chunk_log::ChunkSlot, index::Run};
 use crate::error::Result;
 
-/// Such a buffer stays in the CPU's cache, and the allocator reuses it instead of touching new pages.
-const CHUNKS_PER_READ: usize = 3;
-
 #[derive(Default)]
 pub(super) struct ScrubReads {
     pub slots: Vec<ChunkSlot>,
@@ -21,9 +18,8 @@ impl ScrubReads {
     /// Returns the damaged chunks. A damaged run is marked for its rebuild.
     pub fn find_damaged(&self, shared: &Shared) -> Result<Vec<ChunkPosition>> {
         let mut damaged = Vec::new();
-        let adjacent_slots = self.slots.chunk_by(ChunkSlot::is_continued_by);
-        for slots in adjacent_slots.flat_map(|slots| slots.chunks(CHUNKS_PER_READ)) {
-            damaged.extend(shared.chunks.find_damaged(slots)?);
+        for slots in self.slots.chunk_by(ChunkSlot::is_continued_by) {
+            damaged.extend(shared.chunks.find_damaged(slots, shared.options.is_scrub_by_digest)?);
         }
         for run in &self.runs {
             match shared.run_files.verify_run(run) {

@@ -1,8 +1,9 @@
 //! Flipped, truncated, deleted and unreadable files of every kind.
 
 use quorumsync_storage::{
-    Corruption, Damage, FileSystem, MaintenanceStatus, MemoryFileSystem,
+    Corruption, Damage, FileSystem, MaintenanceStatus, MemoryFileSystem, StoreOptions,
     file_system::{BLOCK_SIZE, OpenMode},
+    open_store,
 };
 use quorumsync_types::{CheckpointNumber, Chunk, VerifiedChunk};
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
@@ -12,6 +13,7 @@ use crate::{
     ALL_CORRUPTIONS, CORRUPTIONS,
     history::{History, Shape},
     node::Node,
+    open_directory,
 };
 
 /// Repairs by scrubbing, and reads after a power loss so that no cache can hide damage.
@@ -145,4 +147,37 @@ fn chunks_with_wrong_checksums_from_a_peer_are_served_from_disk_with_right_ones(
     assert_eq!(node.reader.get_stored_through(), history.get_last_number());
     node.assert_all_reads_correct();
     assert_eq!(node.reader.list_damage(), []);
+}
+
+#[test]
+fn damage_that_matches_the_checksum_from_a_peer_is_found_by_a_digest_scrub_or_a_read() {
+    let history = History::generate(1, Shape::SMALL);
+    let position = history.list_positions()[0];
+    let chunk = history.get_chunk(position);
+    let mut damaged_bytes = chunk.bytes().to_vec();
+    *damaged_bytes.last_mut().unwrap() ^= 1;
+    let checksum = Chunk::parse(damaged_bytes.clone().into()).unwrap().checksum();
+    let chunk = Chunk::parse_with_checksum(chunk.bytes().clone(), checksum).unwrap();
+    let descriptor = &history.get_checkpoint(position.checkpoint).manifest.chunks[0];
+    let chunk = VerifiedChunk::new(position, descriptor, chunk).unwrap();
+    for is_scrub_by_digest in [true, false] {
+        let (disk, balances) = (MemoryFileSystem::new(1), history.balances[0].clone());
+        let directory = open_directory(&disk, history.ledger.eras.ledger_id()).unwrap();
+        let options =
+            StoreOptions { is_scrub_by_digest, chunk_cache_byte_count: 0, ..Default::default() };
+        let (writer, reader) =
+            open_store(&directory, &history.ledger.genesis, move || Ok(balances.clone()), options)
+                .unwrap();
+        let mut node = Node { history: &history, writer, reader };
+        node.append_all_windows();
+        node.writer.write_chunk(chunk.clone()).unwrap();
+        node.sync_all().unwrap();
+        let file = disk.open_file("chunks/000000000000.chunks", OpenMode::Write).unwrap();
+        file.write_at(BLOCK_SIZE as u64, &damaged_bytes).unwrap();
+
+        while node.writer.run_maintenance().unwrap() != MaintenanceStatus::Finished {}
+        assert_eq!(node.reader.list_damage().is_empty(), !is_scrub_by_digest);
+        assert!(!matches!(node.reader.read_chunk(position), Ok(Some(_))));
+        assert_eq!(node.reader.list_damage(), [Damage::Chunk(position)]);
+    }
 }
