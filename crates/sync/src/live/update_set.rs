@@ -6,6 +6,9 @@ use quorumsync_types::{
     VerifiedChunk, pack_chunks,
 };
 
+/// The low bits of a prefix, which [`sort_indexes`] replaces by an index.
+const INDEX_BITS: u32 = u32::BITS;
+
 pub(super) type HashedUpdate = (UpdateDigest, Update);
 
 /// Derives the hash key of a checkpoint's sketches. It is unknown until the checkpoint's set is
@@ -26,8 +29,8 @@ impl UpdateSet {
             .iter()
             .flat_map(|chunk| chunk.bodies().map(|body| chunk.bytes().slice_ref(body)));
         let updates = bodies.filter_map(|body| Update::parse(body).ok());
-        let mut set = Self::default();
-        set.add_updates(updates.map(|update| (update.compute_digest(), update)));
+        let (updates, mut set) = (Vec::from_iter(updates), Self::default());
+        set.add_updates(UpdateDigest::compute_all(&updates).into_iter().zip(updates));
         set
     }
 
@@ -52,10 +55,11 @@ impl UpdateSet {
 
     pub(super) fn add_updates(&mut self, updates: impl IntoIterator<Item = HashedUpdate>) {
         self.0.extend(updates);
-        // The integer prefix gives the same order as the digest, and decides nearly every comparison.
-        self.0.sort_by_key(|&(digest, _)| {
-            (u64::from_be_bytes(std::array::from_fn(|index| digest.0[index])), digest)
-        });
+        let prefixes = (self.0.iter())
+            .map(|(digest, _)| u128::from_be_bytes(std::array::from_fn(|index| digest.0[index])));
+        let order = sort_indexes(prefixes, |index| self.0[index].0);
+        let mut unsorted = Vec::from_iter(self.0.drain(..).map(Some));
+        self.0.extend(order.into_iter().filter_map(|index| unsorted[index].take()));
         self.0.dedup_by_key(|&mut (digest, _)| digest);
     }
 
@@ -101,8 +105,13 @@ impl UpdateSet {
         &self,
         manifest: &Manifest,
     ) -> Result<Vec<VerifiedChunk>, InvalidData> {
-        let mut updates: Vec<&Update> = self.0.iter().map(|(_, update)| update).collect();
-        updates.sort_by_cached_key(|update| update.id());
+        let ids = Vec::from_iter(self.0.iter().map(|(_, update)| update.id()));
+        let prefixes = ids.iter().map(|id| {
+            let payer = id.payer.0.saturating_mul(1 << INDEX_BITS);
+            u128::from(id.expires_at_ms) << u64::BITS | u128::from(payer)
+        });
+        let order = sort_indexes(prefixes, |index| (ids[index], index));
+        let updates = Vec::from_iter(order.into_iter().map(|index| &self.0[index].1.bytes()[..]));
         // Following the certified boundaries, and packing any excess too, leaves no update unchecked.
         let mut remaining = &updates[..];
         let parts = (manifest.chunks.iter())
@@ -113,8 +122,34 @@ impl UpdateSet {
     }
 }
 
+/// Returns the indexes of `prefixes` in the order of `get_key`, which no two prefixes may contradict.
+/// Sorting integers takes a third of the time of sorting the keys.
+fn sort_indexes<K: Ord>(
+    prefixes: impl Iterator<Item = u128>,
+    get_key: impl Fn(usize) -> K,
+) -> Vec<usize> {
+    let get_index = |word: u128| word as u32 as usize;
+    let words = prefixes
+        .zip(0_u32..)
+        .map(|(prefix, index)| prefix >> INDEX_BITS << INDEX_BITS | u128::from(index));
+    let mut words = Vec::from_iter(words);
+    words.sort_unstable();
+    for ties in words.chunk_by_mut(|first, second| first >> INDEX_BITS == second >> INDEX_BITS) {
+        ties.sort_unstable_by_key(|&word| get_key(get_index(word)));
+    }
+    words.into_iter().map(get_index).collect()
+}
+
 /// Tells whether a server builds this sketch of a checkpoint with `update_count` updates. No honest
 /// replica requests one that is larger than the checkpoint can be.
 pub fn is_sketch_size_allowed(cell_count: CellCount, update_count: usize) -> bool {
     cell_count.byte_count() <= update_count * MAX_UPDATE_BYTES
+}
+
+#[test]
+fn indexes_follow_their_keys_also_where_prefixes_are_equal() {
+    let keys = Vec::from_iter((0..500_u128).map(|index| (index * 7919 % 503) << 28));
+    let mut expected = Vec::from_iter(0..keys.len());
+    expected.sort_by_key(|&index| keys[index]);
+    assert_eq!(sort_indexes(keys.iter().copied(), |index| keys[index]), expected);
 }
