@@ -15,6 +15,9 @@ use quorumsync_types::{
 
 use crate::tuning::TUNING;
 
+/// About one cached chunk in twice this many is no longer needed.
+const CHECKS_PER_WRITE: usize = 4;
+
 #[derive(Debug)]
 struct CachedChunk {
     reply: ChunkReply,
@@ -33,12 +36,17 @@ pub(crate) struct ChunkCache {
     written: BTreeMap<ChunkPosition, CachedChunk>,
     /// The keys of `written` in the order of eviction, each with its expiry.
     evictions: VecDeque<(ChunkPosition, Duration)>,
+    /// The keys of `written` in the order in which the need for them is checked. Both queues may also hold
+    /// evicted chunks.
+    checks: VecDeque<ChunkPosition>,
+    due_check_count: usize,
 }
 
 impl ChunkCache {
     pub fn new(max_bytes: u64) -> Self {
-        let (byte_count, unwritten, written, evictions) = Default::default();
-        Self { max_bytes, byte_count, unwritten, written, evictions }
+        let (byte_count, unwritten, written, evictions, checks, due_check_count) =
+            Default::default();
+        Self { max_bytes, byte_count, unwritten, written, evictions, checks, due_check_count }
     }
 
     /// Adds `reply`, for whose content `claim` was verified. Returns `false` if unwritten chunks
@@ -48,7 +56,7 @@ impl ChunkCache {
             return true;
         }
         while self.byte_count + byte_count > self.max_bytes {
-            if !self.evict_chunk() {
+            if !self.evict_oldest() {
                 return false;
             }
         }
@@ -72,16 +80,25 @@ impl ChunkCache {
         for (position, chunk) in stored.into_iter().chain(held) {
             self.written.insert(position, chunk);
             self.evictions.push_back((position, now + TUNING.request_expiry));
+            self.checks.push_back(position);
+            self.due_check_count += CHECKS_PER_WRITE;
         }
     }
 
-    /// Evicts the oldest written chunks while they have expired or fail `is_needed`. Reusing their memory
-    /// costs far less than the page faults of a growing cache.
+    /// Evicts written chunks that have expired or fail `is_needed`: the oldest, and a few others in turn.
+    /// Reusing their memory costs far less than the page faults of a growing cache.
     pub fn evict_unneeded(&mut self, now: Duration, is_needed: impl Fn(ChunkPosition) -> bool) {
         while let Some(&(position, expires_at)) = self.evictions.front()
             && (expires_at <= now || !is_needed(position))
         {
-            self.evict_chunk();
+            self.evict_oldest();
+        }
+        for _ in 0..mem::take(&mut self.due_check_count).min(self.checks.len()) {
+            let Some(position) = self.checks.pop_front() else { break };
+            match self.written.contains_key(&position) && is_needed(position) {
+                true => self.checks.push_back(position),
+                false => self.evict_chunk(position),
+            }
         }
     }
 
@@ -103,11 +120,13 @@ impl ChunkCache {
         Some((chunk.reply.clone(), chunk.byte_count))
     }
 
-    /// Evicts the chunk that was written first, and returns whether there was one.
-    fn evict_chunk(&mut self) -> bool {
-        let chunk =
-            self.evictions.pop_front().and_then(|(position, _)| self.written.remove(&position));
-        chunk.map(|chunk| self.byte_count -= chunk.byte_count).is_some()
+    /// Removes the first entry of `evictions` with its chunk, and returns whether there was one.
+    fn evict_oldest(&mut self) -> bool {
+        self.evictions.pop_front().map(|(position, _)| self.evict_chunk(position)).is_some()
+    }
+
+    fn evict_chunk(&mut self, position: ChunkPosition) {
+        self.byte_count -= self.written.remove(&position).map_or(0, |chunk| chunk.byte_count);
     }
 }
 
@@ -159,6 +178,17 @@ mod tests {
         cache.record_writes(&[], CheckpointNumber(4), Duration::ZERO);
         cache.evict_unneeded(Duration::ZERO, |position| position == locate_chunk(4));
         assert_eq!(list_numbers(&cache), [4]);
+    }
+
+    #[test]
+    fn needed_chunk_keeps_no_later_one_in_memory() {
+        let mut cache = ChunkCache::new(300);
+        for number in 1..=9 {
+            assert!(add_chunk(&mut cache, number));
+            cache.record_writes(&[], CheckpointNumber(number), Duration::ZERO);
+            cache.evict_unneeded(Duration::ZERO, |position| position == locate_chunk(1));
+            assert_eq!(list_numbers(&cache), [1]);
+        }
     }
 
     #[test]
