@@ -143,8 +143,9 @@ impl NodeClient {
             if let Consistency::Fresh(_) = consistency {
                 let header = self.verify_context(&reply.context, eras).await?;
                 self.verify_freshness(reply.freshness.as_ref(), &header, consistency, eras)?;
-                self.verify_consistency(&reply.context, consistency, eras).await?;
             }
+            // Else a mirror could call a page `current` that has no freshness proof.
+            self.verify_consistency(&reply.context, consistency, eras).await?;
             Ok(reply)
         };
         repeat_after_handover(eras, read_page).await

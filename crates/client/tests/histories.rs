@@ -68,7 +68,10 @@ impl Deposits {
         };
         let proof = prove_updates_at(&self.ledger, number, &updates, indexes.clone().collect());
         HistoryReply {
-            context: self.create_balances_reply(self.last).context,
+            context: ReadContext {
+                consistency: ConsistencyLabel::AtLeast,
+                ..self.create_balances_reply(self.last).context
+            },
             account: ACCOUNT,
             entries: indexes.map(create_entry).collect(),
             proofs: vec![Base64::from_value(&proof)],
@@ -170,6 +173,21 @@ fn page_lies_between_its_cursor_and_next() {
         page.entries.reverse();
         page.next = start;
         assert_eq!(page.verify(query, &deposits.ledger.eras).is_ok(), expected, "{end} to {start}");
+    }
+}
+
+#[tokio::test]
+async fn verified_history_refuses_a_page_of_another_consistency_or_an_earlier_checkpoint() {
+    let deposits = Deposits::new(4, 3, 0);
+    let alterations: [AlterPage; 2] = [
+        |_, page| page.context.consistency = ConsistencyLabel::Current,
+        |_, page| page.context.checkpoint = CheckpointNumber(3),
+    ];
+    for alter_page in alterations {
+        let query = HistoryQuery { at_least: Some(4), ..HistoryQuery::default() };
+        let mirror = deposits.start_mirror(alter_page).await;
+        let result = mirror.get_verified_history(ACCOUNT, query, &deposits.ledger.eras).await;
+        assert!(matches!(result, Err(ClientError::Verification(_))), "{result:?}");
     }
 }
 
