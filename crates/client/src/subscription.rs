@@ -25,6 +25,8 @@ const MAX_LIVE_AGE_MS: u64 = 2_000;
 const CATCH_UP_TIME_FRACTION: f64 = 0.8;
 /// For how long several streams may compete without a live checkpoint. They share the client's link.
 const MAX_RACE_DURATION: Duration = Duration::from_secs(1);
+/// The wait for one checkpoint from which a failure is logged as a warning. Each warning doubles it.
+const WARNING_DELAY: Duration = Duration::from_secs(2);
 
 /// Yields every checkpoint from a given one on, once and in order, across failures of its mirrors.
 ///
@@ -124,7 +126,7 @@ impl StreamMerger {
         &mut self,
         failed_mirrors: &mut Vec<NodeClient>,
     ) -> Result<CheckpointUpdates, ClientError> {
-        let started_at = Instant::now();
+        let (started_at, mut warning_delay) = (Instant::now(), WARNING_DELAY);
         loop {
             let open_at = self.find_open_time(started_at);
             let reads =
@@ -150,6 +152,12 @@ impl StreamMerger {
                     let mirror = self.open_streams.remove(index).mirror;
                     self.client.log_failure(&mirror, &error);
                     if error.is_transient() {
+                        let wait = started_at.elapsed();
+                        if wait >= warning_delay {
+                            let (url, checkpoint) = (mirror.url(), self.query.from);
+                            tracing::warn!(%url, checkpoint, ?wait, %error, "no mirror has sent the next checkpoint; retrying");
+                            warning_delay = 2 * wait;
+                        }
                         self.idle_mirrors.push_back((mirror, Instant::now() + RECONNECT_DELAY));
                         continue;
                     }

@@ -71,6 +71,9 @@ pub enum Command {
 
 impl Command {
     pub async fn run(self) -> Result<()> {
+        if let Self::Balances { source, at: Some(time), .. } = &self {
+            source.wait_for_checkpoint_after(*time).await?;
+        }
         match self {
             Self::Balances { source, as_of, at, format, proof } => block_in_place(|| {
                 let (log, last) = source.open_log(as_of)?;

@@ -42,7 +42,7 @@ pub enum Command {
     /// Read balances from a mirror
     Balance {
         /// Account numbers, or ranges such as 0-99999, which are all read at one checkpoint
-        #[arg(required = true, value_parser = read::parse_account_range)]
+        #[arg(required = true, value_delimiter = ',', value_parser = read::parse_account_range)]
         accounts: Vec<RangeInclusive<u64>>,
         #[command(flatten)]
         options: read::Options,

@@ -7,7 +7,11 @@ use std::{
 
 use anyhow::{Result, ensure};
 use quorumsync_archive::{Location, S3Options, is_archive_directory};
-use quorumsync_client::{MirrorClient, parse_node_url};
+use quorumsync_client::{
+    MirrorClient,
+    api::{Consistency, Timestamp},
+    parse_node_url,
+};
 use quorumsync_node::{
     files::{read_credentials, read_ledger},
     load_stored_eras,
@@ -65,6 +69,24 @@ impl Source {
         if self.is_mirror() { "the mirror".to_owned() } else { self.path.display().to_string() }
     }
 
+    fn connect_to_mirrors(&self) -> Result<MirrorClient> {
+        let urls =
+            self.path.to_string_lossy().split(',').map(parse_node_url).collect::<Result<_, _>>()?;
+        Ok(MirrorClient::new(urls)?)
+    }
+
+    /// Gives a mirror a second to get a checkpoint after `time`, which may be the present.
+    pub async fn wait_for_checkpoint_after(&self, time: Timestamp) -> Result<()> {
+        if self.is_mirror() {
+            // The verified search that follows reports a lasting failure.
+            match self.connect_to_mirrors()?.get_balances(&[], Consistency::At(time)).await {
+                Err(error) if error.is_transient() => return Err(error.into()),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
     fn open_history(
         &self,
         genesis: &Genesis,
@@ -75,8 +97,7 @@ impl Source {
         let accounts_path =
             self.accounts.clone().unwrap_or_else(|| self.genesis.with_file_name("accounts.bin"));
         if self.is_mirror() {
-            let urls = url.split(',').map(parse_node_url).collect::<Result<_, _>>()?;
-            let mirrors = MirrorClient::new(urls)?;
+            let mirrors = self.connect_to_mirrors()?;
             let history = MirrorHistory::open(mirrors, genesis, eras.clone(), accounts_path, last)?;
             return Ok(Box::new(history));
         }

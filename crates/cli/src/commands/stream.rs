@@ -5,7 +5,7 @@ use std::{
     path::PathBuf,
 };
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use quorumsync_client::{
     Subscription,
     api::{AccountList, StreamEvent, StreamQuery},
@@ -43,6 +43,13 @@ pub struct Arguments {
 
 impl Arguments {
     pub async fn run(self) -> Result<()> {
+        let through = self.through.map_or(u64::MAX, |number| number.0);
+        // A resumed run may have nothing left to print.
+        ensure!(
+            self.from.0 <= through.saturating_add(1),
+            "--from {} is after --through {through}",
+            self.from
+        );
         let eras = self.era_trust.apply_to(open_ledger(&self.genesis)?.1);
         let (from, mirrors) = (self.from.0, self.mirrors.connect()?);
         let mut subscription = match self.accounts.map(AccountList) {
@@ -54,7 +61,7 @@ impl Arguments {
                 Subscription::new(mirrors, eras, query)
             }
         };
-        for _ in from..=self.through.map_or(u64::MAX, |number| number.0) {
+        for _ in from..=through {
             let event = StreamEvent::Checkpoint(subscription.receive_checkpoint().await?);
             writeln!(stdout(), "{}", serde_json::to_string(&event)?)?;
         }

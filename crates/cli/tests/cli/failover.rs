@@ -1,6 +1,13 @@
+use std::process::Stdio;
+
 use axum::{Router, routing::get};
 use quorumsync_client::api::StreamEvent;
-use tokio::{net::TcpListener, task::block_in_place};
+use tokio::{
+    io::{AsyncBufReadExt, BufReader},
+    net::TcpListener,
+    process::Command,
+    task::block_in_place,
+};
 
 use crate::fixture::{AUTHORITY, Cluster, MIRROR};
 
@@ -47,4 +54,18 @@ async fn commands_pass_over_nodes_that_hang_lie_or_refuse() {
     };
     let expected = (1..=number + 1).map(|other| (other, usize::from(other == number)));
     assert!(output.lines().map(count_updates).eq(expected), "{output}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stream_reports_an_empty_range_and_a_lasting_outage() {
+    let mut cluster = Cluster::start();
+    let error = cluster.run_command("stream --from 5 --through 3").unwrap_err();
+    assert!(error.contains("--from 5 is after --through 3"), "{error}");
+
+    cluster.interrupt();
+    let mut command = Command::from(cluster.create_command("stream --from 7"));
+    let mut child = command.stderr(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+    let mut lines = BufReader::new(child.stderr.take().unwrap()).lines();
+    let line = lines.next_line().await.unwrap().unwrap();
+    assert!(line.contains("retrying") && line.contains("checkpoint=7"), "{line}");
 }

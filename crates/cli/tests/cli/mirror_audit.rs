@@ -219,3 +219,22 @@ async fn statement_is_complete_only_if_the_history_proves_it() {
         assert!(error.contains(expected), "{error}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn exports_accept_the_present_and_a_time_before_the_first_checkpoint() {
+    let cluster = Cluster::start();
+    let (url, mirror) = (cluster.get_url(MIRROR), cluster.connect_to(MIRROR));
+    let first = retry_while_behind(|| mirror.get_checkpoint(CheckpointNumber(1))).await.header;
+    save_operations(&cluster, &[(1, create_transfer(2, 7))]).await;
+
+    let command = format!("export statement {url} --account 2");
+    let csv = cluster.run_read(&format!("{command} --since {}", first.timestamp_ms));
+    let kinds = csv.lines().map(|row| row.split(',').next().unwrap());
+    assert!(kinds.eq(["kind", "opening", "transfer", "closing"]), "{csv}");
+    let future_ms = read_unix_ms() + 3_600_000;
+    let error = cluster.run_command(&format!("{command} --since {future_ms}")).unwrap_err();
+    assert!(error.contains("is in the future"), "{error}");
+
+    let csv = cluster.run_read(&format!("export balances {url} --at {}", read_unix_ms()));
+    assert!(csv.contains(&format!(",2,{}\n", INITIAL_BALANCE + 7)), "{csv}");
+}

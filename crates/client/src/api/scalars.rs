@@ -8,6 +8,7 @@ use std::{
 use base64::{Engine, prelude::BASE64_STANDARD};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use chrono::DateTime;
 use quorumsync_types::{InvalidData, decode, encode};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -32,7 +33,7 @@ impl TryFrom<String> for Amount {
     }
 }
 
-/// A time in UTC such as `2027-03-31T23:59:59.999Z`, or milliseconds since 1970.
+/// A time with its zone, such as `2027-03-31T23:59:59.999Z` or `2027-03-31T23:59:59-05:00`, or milliseconds since 1970.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(into = "String", try_from = "String")]
 #[schema(value_type = String)]
@@ -49,13 +50,11 @@ impl FromStr for Timestamp {
     type Err = InvalidData;
 
     fn from_str(text: &str) -> Result<Self, InvalidData> {
-        let parse_date = || {
-            let time = humantime::parse_rfc3339(text).ok()?;
-            time.duration_since(UNIX_EPOCH).ok()?.as_millis().try_into().ok()
-        };
+        let parse_date =
+            || DateTime::parse_from_rfc3339(text).ok()?.timestamp_millis().try_into().ok();
         text.parse().ok().or_else(parse_date).map(Self).ok_or_else(|| {
             let detail = format!(
-                "{text:?} is neither like 2027-03-31T23:59:59Z nor milliseconds since 1970"
+                "{text:?} is neither a time with its zone, like 2027-03-31T23:59:59Z or 2027-03-31T23:59:59-05:00, nor milliseconds since 1970"
             );
             InvalidData::malformed("time", detail)
         })
@@ -113,4 +112,27 @@ impl TryFrom<String> for Base64 {
 /// Decodes the `proof` field of a reply.
 pub(super) fn decode_proof<T: BorshDeserialize>(proof: Option<&Base64>) -> Result<T, InvalidData> {
     proof.ok_or_else(|| InvalidData::malformed("proof", "the reply has none"))?.decode_value()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn time_needs_a_zone_and_may_have_any() {
+        for text in [
+            "1806537599999",
+            "2027-03-31T23:59:59.999Z",
+            "2027-03-31 23:59:59.999999+00:00",
+            "2027-03-31t18:59:59.999-05:00",
+            "2027-04-01T08:59:59.999+09:00",
+        ] {
+            assert_eq!(text.parse(), Ok(Timestamp(1_806_537_599_999)), "{text}");
+        }
+        for text in
+            ["2027-03-31", "2027-03-31T23:59:59", "2027-02-30T00:00:00Z", "1969-12-31T23:59:59Z"]
+        {
+            assert!(text.parse::<Timestamp>().is_err(), "{text}");
+        }
+    }
 }

@@ -11,8 +11,8 @@ use super::{
 use crate::{
     ClientError, MirrorClient, NodeClient,
     api::{
-        Amount, ApiError, Base64, Consistency, HistoryCursor, HistoryQuery, HistoryRecord,
-        MAX_HISTORY_LIMIT,
+        Amount, ApiError, Base64, Consistency, ErrorCode, HistoryCursor, HistoryQuery,
+        HistoryRecord, MAX_HISTORY_LIMIT,
     },
     downloads::DOWNLOAD_HEDGE_DELAY,
 };
@@ -243,13 +243,23 @@ impl MirrorClient {
         consistency: Consistency,
         eras: &EraTable,
     ) -> Result<(StatementBalance, ProvenBalance), ClientError> {
-        match consistency {
-            Consistency::AsOf(CheckpointNumber::GENESIS) => {}
-            Consistency::At(time) if time.0 < eras.genesis_header().timestamp_ms => {}
+        let read_first =
+            || self.read_balance(account, Consistency::AsOf(CheckpointNumber(1)), eras);
+        let (line, opening) = match consistency {
+            Consistency::AsOf(CheckpointNumber::GENESIS) => read_first().await?,
+            Consistency::At(time) if time.0 < eras.genesis_header().timestamp_ms => {
+                read_first().await?
+            }
+            Consistency::At(time) => match self.read_balance(account, consistency, eras).await {
+                // A mirror refuses a time between genesis and checkpoint 1.
+                Err(error) if error.code() == Some(ErrorCode::InvalidRequest) => {
+                    let first = read_first().await.ok();
+                    first.filter(|(line, _)| time.0 < line.state.timestamp_ms).ok_or(error)?
+                }
+                result => return result,
+            },
             _ => return self.read_balance(account, consistency, eras).await,
-        }
-        let first = Consistency::AsOf(CheckpointNumber(1));
-        let (line, opening) = self.read_balance(account, first, eras).await?;
+        };
         if opening.checkpoint.header.update_count > 0 {
             let detail = "genesis has no proof, and checkpoint 1 has updates; start after it";
             return Err(ApiError::invalid_field("period", detail).into());
