@@ -89,3 +89,22 @@ The faster cuts exposed an older fault in a test. A marker's reply shared the la
 `bench leaders --zones 3 --mirrors 0 --stream-rate 400 --duration-s 1`, 500 updates/s, took 38 ms of CPU per authority and simulated second with 40 members, and 113 ms with 100, the simulator included.
 **The fastest-growing term is the digests in `Have`s**: n peers list n streams, so each authority looks up n² of them ten times a second. Those look-ups grew from 10% to 21% of the profile, or 6.7 times
 for 2.5 times the members. They prevent nothing: on separate machines, 100 authorities saved 20,000 updates/s with 0.84 cores each, and visibility p99 was 0.68 s.
+
+## Goodput past the limit
+
+At 190,000 offered updates/s the landed build saved 140,800, against 151,400 at 150,000. The status samples of that run, for the median authority and per second:
+
+| seconds of the run | 80 to 85 (150,000 offered) | 85 to 90 | 90 to 95 | 95 to 100 |
+|---|---|---|---|---|
+| updates committed | 3,520 | 4,280 | 3,820 | 2,390 |
+| updates refused as `rate_limited` | 0 | 150 | 11,560 | 17,580 |
+| duplicates | 40 | 400 | 1,040 | 1,080 |
+| HTTP requests | 21 | 24 | 88 | 116 |
+| cores in signature checks | 0.85 | 1.02 | 0.82 | 0.75 |
+| replication p99 of recent commitments at the end, ms | 237 | 244 | 428 | 475 |
+
+So the loss begins with the refusals, not with the load. It is not the CPU, and 2,390 is under half of both the stream's rate and the pacing's. Two causes fit, and the samples cannot separate them.
+Refused updates are uploaded again, seven for each committed one, which adds about 100 Mbit/s to each authority's downlink and 1 Gbit/s to each client machine's uplink.
+And the stream's congestion window at its minimum, 512 updates per replication of 0.2 s, gives about that rate; status does not report the window.
+
+**Nothing was changed.** One machine does not show the fall: with four authorities and twice the streams' rate offered, the ledger saves the full rate. The next run should sample the window and the clients' links.

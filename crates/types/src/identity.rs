@@ -103,6 +103,18 @@ impl Credential {
         self.verify_with_operators(eras, iter::once(eras.get_current()))
     }
 
+    /// Like [`Self::verify`], for this node's own credential: the error tells its owner of a retired operator key.
+    pub fn verify_own(&self, eras: &EraTable) -> Result<PublicKey, InvalidData> {
+        self.verify(eras).map_err(|error| {
+            let detail = format!(
+                "the operator key that signed it is retired in era {}; get one from a current key",
+                eras.get_current().number()
+            );
+            self.verify_in_any_era(eras)
+                .map_or(error, |_| InvalidData::malformed("certificate", detail))
+        })
+    }
+
     /// Like [`Self::verify`], but also accepts a retired operator key. That may have leaked, so the
     /// result attributes old signatures, and must admit nobody.
     pub fn verify_in_any_era(&self, eras: &EraTable) -> Result<PublicKey, InvalidData> {
@@ -138,7 +150,7 @@ impl Identity {
         credential: Credential,
         eras: &EraTable,
     ) -> Result<Self, InvalidData> {
-        let (expected, actual) = (credential.verify(eras)?, key.public_key());
+        let (expected, actual) = (credential.verify_own(eras)?, key.public_key());
         if expected != actual {
             let detail =
                 format!("{} has public key {expected}, not {actual}", credential.node_id());

@@ -338,6 +338,23 @@ async fn authorities_move_and_rotate_their_keys_in_place() {
 }
 
 #[tokio::test]
+async fn mirror_reports_that_the_operator_key_of_its_certificate_is_retired() {
+    let mut operator = Operator::create(1, &[MIRROR]);
+    operator.processes.initialize_nodes();
+    operator.start_nodes().await;
+    let key = operator.run_command("key generate new.key").unwrap();
+    operator.change_era(&format!("--operator-keys {}", key.trim()), &[]);
+    let expected = "the operator key that signed it is retired in era 1";
+    wait_for_status(&operator.processes.urls[&MIRROR], |status| {
+        status.warnings.iter().any(|detail| detail.contains(expected))
+    })
+    .await;
+    operator.processes.kill_nodes(&[MIRROR]).await;
+    let error = operator.run_command(&format!("mirror --settings ../{MIRROR}/settings.toml"));
+    assert!(error.unwrap_err().contains(expected));
+}
+
+#[tokio::test]
 async fn hung_member_is_removed_and_a_closed_era_refuses_a_change() {
     let mut operator = Operator::create(4, &[]);
     operator.processes.initialize_nodes();

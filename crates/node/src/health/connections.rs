@@ -15,6 +15,12 @@ pub(super) fn list_problems(inputs: &HealthInputs) -> Vec<Problem> {
     };
     let authorities = context.eras.get_committee().indexes().map(NodeId::from);
     let mut problems: Vec<_> = authorities.filter_map(find_problem).collect();
+    // Peers close such a mirror's connections without a reason.
+    if !problems.is_empty()
+        && let Err(error) = context.identity.credential().verify_own(&context.eras)
+    {
+        problems = vec![Problem::new(ProblemKind::ConnectionRejected, error)];
+    }
     if let Some(peer) = transport.find_peer_with_same_address() {
         let address = context.settings.get_advertised_address();
         let detail = format!(
