@@ -38,8 +38,7 @@ Asking three authorities for the first window would triple the term that grows f
 On separate machines, **before these changes**, 100 mirrors with a floor of 16.1 s took 28.5 s at the median and 34.8 s at worst. Their links carried under 150 Mbit/s for six seconds, and then only 800,
 with uplinks as idle. So imports were the limit there for the whole catch-up, which the simulator had not shown.
 
-The kept rule only warms connections, so **that plateau probably remains**. [A patch](variants/idle-link-imports.patch) against `bc6d1cc5` lets an idle link import up to 8 MiB instead. It passes the simulated tests
-except `herd_trades_chunks_and_leaves_survivors_current`, where one mirror takes 17.42 s against 17.39 s while the other nine take 15.6 s. That straggler is not traced.
+That rule only warmed connections. It has been replaced by one that lets an idle link import up to 8 MiB; see [herd-stragglers.md](herd-stragglers.md).
 
 ## Starved sources
 

@@ -40,7 +40,7 @@ pub(crate) struct Tuning {
     // Serve
     /// The queueing delay that replies may add to live traffic.
     pub live_delay_target: Duration,
-    /// The least weight in fair queueing. That of a client without failures is 1.
+    /// The least weight in fair queueing. That of a client without faults is 1.
     pub min_weight: f64,
     /// The replies that are read from the disk or computed at once.
     pub max_running_reads: usize,

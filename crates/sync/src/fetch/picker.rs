@@ -13,7 +13,7 @@ use strum::EnumCount;
 
 use super::{
     Key, MissingChunks,
-    item::{RUN_LENGTH, get_checkpoint, list_run},
+    item::{RUN_BYTES, RUN_LENGTH, get_checkpoint, list_run},
     remote_credit::RemoteCredit,
     requests::RequestTable,
     source::{Class, REQUEST_UNIT_BYTES, Source, is_far},
@@ -295,23 +295,21 @@ impl Picker {
         // A herd needs slack in its imports. One that fills the peer set has it from members outside that set.
         let share_count = if importer_count > TUNING.mirror_peer_count as u64 { 1 } else { 2 };
         let share_bytes = share_count * requests.compute_link_limit() / importer_count;
-        // Slow start takes many round trips, so an idle link begins it on all connections at once, until
-        // each could carry twice the ledger's rate.
-        let is_cold = || {
-            let window_bytes = 2.0
-                * state.progress.get_ledger_rate()
-                * state.get_round_trip(peer.id).as_secs_f64();
-            class == Class::Remote
-                && is_recent(peer.stored_through, state.progress.target)
-                && state.progress.mode == Mode::CatchingUp
-                && requests.is_link_underused()
-                && requests.get_source(peer.id, Lane::Bulk).received_bytes < window_bytes as u64
-        };
+        // Until enough chunks have entered the zone, its members have little to trade. Slow start and busy
+        // sources would prolong that by many round trips, unless the link is too slow for a run.
+        let fill_bytes =
+            (requests.compute_link_limit() / 2).min(TUNING.derive_deep_pipeline_bytes());
+        let may_fill_link = class == Class::Remote
+            && fill_bytes > RUN_BYTES
+            && is_recent(peer.stored_through, state.progress.target)
+            && state.progress.mode == Mode::CatchingUp
+            && requests.is_link_underused();
+        let share_bytes = share_bytes.max(fill_bytes * u64::from(may_fill_link));
         let deficit_bytes = || {
             state.progress.measure_deficit()
                 * (state.config.eras.get_committee().size() as u64 * REQUEST_UNIT_BYTES) as f64
         };
-        requests.has_link_capacity() && (used_bytes < share_bytes || is_cold())
+        requests.has_link_capacity() && used_bytes < share_bytes
             || class == Class::Authority && (used_bytes as f64) < deficit_bytes()
     }
 }

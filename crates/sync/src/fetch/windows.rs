@@ -129,7 +129,7 @@ impl Fetcher {
         let min_length = u64::from(MIN_WINDOW_LENGTH)
             * (1 + state.get_round_trip(peer.id).div_duration_f64(TUNING.timeout_margin) as u64);
         let max_length =
-            (self.requests.compute_link_limit() / 8 / bytes_per_manifest).max(min_length);
+            (self.requests.compute_link_limit() / 4 / bytes_per_manifest).max(min_length);
         let length = u64::from(length).min(max_length) as u16;
         let expected_through =
             peer.manifests_through.min(CheckpointNumber(first.0 + u64::from(length) - 1));

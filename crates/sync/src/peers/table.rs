@@ -57,7 +57,7 @@ pub(crate) struct Peer {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct PeerRecord {
     pub timeouts: Meter,
-    faults: Meter,
+    pub faults: Meter,
     back_off_until: Duration,
 }
 
@@ -65,11 +65,6 @@ impl PeerRecord {
     fn new() -> Self {
         let meter = Meter::new(TUNING.long_period);
         Self { timeouts: meter, faults: meter, back_off_until: Duration::ZERO }
-    }
-
-    /// Returns the recent timeouts and faults.
-    pub fn count_failures(&self, now: Duration) -> f64 {
-        self.timeouts.get_sum(now) + self.faults.get_sum(now)
     }
 
     pub fn is_in_back_off(&self, now: Duration) -> bool {
@@ -109,9 +104,9 @@ impl Peer {
         self.is_in_zone && !self.id.is_authority()
     }
 
-    /// Rounds the recent failures, for use as a sort key.
+    /// Rounds the recent timeouts and faults, for use as a sort key.
     pub fn count_failures(&self, now: Duration) -> u32 {
-        self.record.count_failures(now).round() as u32
+        (self.record.timeouts.get_sum(now) + self.record.faults.get_sum(now)).round() as u32
     }
 
     pub fn record_poll(&mut self, now: Duration) {

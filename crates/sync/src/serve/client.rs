@@ -47,15 +47,33 @@ impl Client {
         self.excess.ready_at()
     }
 
-    /// The weight falls with each failure of the client as a source. What it has uploaded does not count,
-    /// because a straggler has nothing to give and would only fall further behind.
+    /// The weight falls with each invalid reply of the client. Its uploads and its timeouts do not count,
+    /// because a straggler is a poor source and would only fall further behind.
     pub fn compute_weight(&self, state: &State, id: NodeId) -> f64 {
         let now = state.now();
         if state.peers.is_faulty(id, now) || self.history.is_flooding(now) {
             return TUNING.min_weight;
         }
-        let failure_count =
-            state.peers.get_record(id).map_or(0.0, |record| record.count_failures(now));
-        (1.0 + failure_count).powi(-2).max(TUNING.min_weight)
+        let fault_count =
+            state.peers.get_record(id).map_or(0.0, |record| record.faults.get_sum(now));
+        (1.0 + fault_count).powi(-2).max(TUNING.min_weight)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quorumsync_types::MirrorId;
+
+    use super::*;
+    use crate::fetch::tests::create_state;
+
+    #[test]
+    fn faults_lower_the_weight_and_timeouts_do_not() {
+        let (mut state, id) = (create_state(&[]), MirrorId(1).into());
+        let (client, now) = (Client::new(&state), state.now());
+        state.peers.get_mut(id).unwrap().record.timeouts.add_amount(3.0, now);
+        assert_eq!(client.compute_weight(&state, id), 1.0);
+        state.peers.get_mut(id).unwrap().record.faults.add_amount(1.0, now);
+        assert_eq!(client.compute_weight(&state, id), 0.25);
     }
 }

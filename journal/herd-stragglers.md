@@ -1,0 +1,57 @@
+# A herd's imports at its start, and its stragglers
+
+Times are seconds until `current`. Simulated sizes are arguments of `bench herd`:
+
+| name | arguments | floor |
+|---|---|---|
+| 10 | `--authorities 4 --mirrors 20 --zone-link-multiple 2 --outage-s 150 --chunk-kib 1280 --reads-per-s 10` | 13.4 s |
+| 70 | `--authorities 7 --mirrors 140 --zone-link-multiple 4 --outage-s 150 --chunk-kib 640 --reads-per-s 10` | 13.4 s |
+| thin | `--cases all --authorities 4 --mirrors 30 --updates-per-s 640 --link-mbit-s 24 --outage-s 100 --reads-per-s 10` | 12.3 s |
+
+## Imports while the link is idle
+
+[The simplified scheduler](scheduler-ablations.md) gave each member only its share of the imports. Real herds then filled their links slowly, and across 200 ms never did.
+A member whose pipeline is under three quarters full may now have half of it, up to 8 MiB, in flight from current mirrors of other zones.
+
+| 100 mirrors on separate machines: half, 90%, last | before | after |
+|---|---|---|
+| zone outage of 120 s | 20.9, 21.2, 22.1 | 13.9, 15.9, 18.7 |
+| outage of 180 s across 200 ms | 28.5, 31.2, 34.8 | 20.5, 21.0, 22.8 |
+
+The second runs had quieter hosts and a later feed, so only a part of the gain is the rule's. The simulator shows none at 50 ms: the herd of 70 took 16.1 s at the median before and 16.2 s after.
+
+## The straggler of the herd of 10
+
+With that rule, one mirror of seed 1 took 17.4 s and the others 15.6 s. The rule was not the cause: without it, seed 5 has a straggler of 17.0 s. The trace showed a chain:
+
+1. The mirror obtained its first chunks a little late, when all downlinks were full. Its lone reply then took longer than the 300 ms by which the upload window is sized, so the window stayed at its least size for 3 s.
+2. Each of its peers recorded one or two timeouts against it.
+3. One timeout quartered a client's weight for about a minute. Whenever the herd's uplinks were the limit, the whole shortfall went to that mirror, which received as little as 520 Mbit/s.
+
+The last step applies to any mirror on a slow machine.
+
+| herd of 10, seeds 1 to 6 | the slowest mirror of each |
+|---|---|
+| neither the rule nor a change | 16.2, 15.7, 15.6, 15.5, 17.0, 15.7 |
+| the rule alone | 17.4, 17.1, 16.0, 15.5, 15.9, 15.4 |
+| wrong guess: the lookahead, which admits a whole reorder window at once when it opens, made gradual | 18.0, 15.6, 15.9, 17.4, 16.4, 15.5 |
+| wrong guess: each source's pipeline doubled below the peak rate | 17.6, 16.2, 16.1, 16.4, 16.3, 15.8 |
+| an upload window of at least 8 MiB in a herd | 15.6, 15.5, 15.5, 15.5, 15.7, 15.4 |
+| **timeouts do not lower the weight** (kept) | 15.5, 15.7, 15.6, 15.5, 15.4, 15.4 |
+
+The herd of 70 went from 17.3 to 16.8 s at worst with the kept change. The larger window added nothing there, and would make a machine that is short of CPU upload more.
+
+An attacker gains nothing, since it could always avoid timeouts by advertising no chunks.
+
+## Manifests limit a herd on thin links
+
+The change of the weights took seed 1 of the thin herd from 22.0 to 25.9 s, beyond the limit of `all_mirrors_catch_up_from_few_authorities`. Half of seeds 1 to 8 had exceeded that limit before.
+In the trace, members had hardly any chunk left to request throughout. A window of manifests was limited to an eighth of the pipeline, and covered about as many chunks as arrived while the next one loaded.
+
+| a window's share of the pipeline | the median mirror, mean of seeds 1 to 8 | the slowest |
+|---|---|---|
+| an eighth, with the old weights | 21.9 | 22.5 |
+| an eighth | 22.2 | 22.9 |
+| **a quarter** (kept) | 20.6 | 22.1 |
+| a quarter while the link is underused | 21.1 | 22.4 |
+| half while the link is underused | 20.9 | 22.6 |
