@@ -89,3 +89,6 @@ It can, however, judge the refusal, and it can ask again.
 
 With mocks, the first case now takes about 250 ms and the second 700 ms, from 15 s. What remains is a mirror that hangs on *every* such request while all others answer 410.
 No mirror can then serve the read, and its failure takes 15 s.
+
+A mirror that had answered `behind` was never asked again, so beside a hung one the read failed after 15 s, however soon the first caught up. It is now asked every 250 ms
+for as long as the read waits for another. A 429 is not repeated, since that would add load where there is too much.

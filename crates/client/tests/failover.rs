@@ -424,3 +424,21 @@ async fn false_refusal_of_a_verified_read_does_not_beat_a_slow_mirror() {
     join_all([ErrorCode::InvalidRequest, ErrorCode::NotFound, ErrorCode::Pruned].map(check_read))
         .await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn mirror_that_was_behind_is_asked_again_while_another_hangs() {
+    let request_count = Arc::new(AtomicU64::new(0));
+    let read_balances = async move || {
+        if request_count.fetch_add(1, SeqCst) < 2 {
+            let error = ApiError::new(ErrorCode::Behind, "catching up");
+            return (StatusCode::SERVICE_UNAVAILABLE, Json(error)).into_response();
+        }
+        Json(create_balances_reply(&LEDGER, LATEST, read_unix_ms(), Consistency::Current))
+            .into_response()
+    };
+    let lagging = start_mirror(Router::new().route("/v1/balances", post(read_balances))).await;
+    let urls = vec![start_mock(Behavior::Hangs, 0, 0).await.url, lagging.url().clone()];
+    let client = MirrorClient::new(urls).unwrap();
+    let reply = client.get_balances(&ACCOUNTS, Consistency::Current).await.unwrap();
+    assert_eq!(reply.context.checkpoint, LATEST);
+}

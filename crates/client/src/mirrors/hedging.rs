@@ -24,8 +24,8 @@ const LIVENESS_TIMEOUT: Duration = Duration::from_millis(600);
 const READ_PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl MirrorClient {
-    /// Returns the first successful result of `read`, which may run on several mirrors at once, and twice
-    /// on one. If all fail, a transient error takes precedence, since the caller may then repeat the read.
+    /// Returns the first successful result of `read`, which may run on several mirrors at once, and
+    /// repeatedly on one. If all fail, a transient error takes precedence, since the caller may then repeat the read.
     ///
     /// A 400, 404 or 410 may be a lie, so the read still waits for each slow mirror, but not for a hung one.
     pub async fn read_any<'a, T, F: Future<Output = Result<T, ClientError>>>(
@@ -55,6 +55,7 @@ impl MirrorClient {
         let (mut reads, mut errors) = (FuturesUnordered::new(), Vec::<ClientError>::new());
         let (mut pending_indexes, mut asked_count) = (Vec::new(), 0);
         let (mut hedge_at, mut delay) = (started_at, first_delay);
+        let mut retries = FuturesUnordered::new();
         while asked_count < order.len() || !pending_indexes.is_empty() {
             if asked_count < order.len() && Instant::now() >= hedge_at {
                 let (rank, mirror) = (asked_count, &self.mirrors[order[asked_count]]);
@@ -90,9 +91,17 @@ impl MirrorClient {
                         if matches!(error.code().map(ErrorCode::http_status), Some(400 | 404 | 410)) {
                             refused.cancel();
                         }
+                        if error.code() == Some(ErrorCode::Behind) {
+                            let mirror = &self.mirrors[order[rank]];
+                            retries.push(retry_while_behind(move || read(mirror), first_delay));
+                        }
                         errors.push(error);
                     }
                 },
+                Some(value) = retries.next() => {
+                    self.demote_mirrors(&pending_indexes);
+                    return Ok(value);
+                }
                 () = sleep_until(hedge_at), if asked_count < order.len() => {}
                 () = sleep_until(started_at + CREDIBLE_REFUSAL_DELAY), if credible_index.is_some() => {
                     self.demote_mirrors(&pending_indexes);
@@ -118,6 +127,22 @@ async fn repeat_read<T, F: Future<Output = Result<T, ClientError>>>(
     match Box::pin(read()).await {
         Err(error) if error.is_transient() => pending().await,
         result => result,
+    }
+}
+
+/// Calls `read` after each `interval`, because a mirror may catch up while another hangs. After any error
+/// but `behind` it never completes.
+async fn retry_while_behind<T, F: Future<Output = Result<T, ClientError>>>(
+    read: impl Fn() -> F,
+    interval: Duration,
+) -> T {
+    loop {
+        sleep(interval).await;
+        match read().await {
+            Ok(value) => return value,
+            Err(error) if error.code() == Some(ErrorCode::Behind) => {}
+            Err(_) => pending().await,
+        }
     }
 }
 
