@@ -51,3 +51,8 @@ The deposit example needed no change: it takes everything from proofs, and never
 A mirror can still replay a balance for 10 s, and the command then exits with 0 and says so. A shorter limit would only trade
 that for failures from clock skew; a nonce in the proof is the fix. A filtered stream can omit updates. An exchange with a
 thousand expired IDs downloads the pages a thousand times, although most gaps are the same for all of them.
+
+## Parallel reads within a page
+
+Timing every route showed this one as the slowest: 34 to 49 ms for a page, where no other took 4 ms. Its groups of eight checkpoints were read one after another. Four now overlap.
+Each still takes its turn in the fair queue.

@@ -1,5 +1,6 @@
 //! The route that proves an update's absence.
 
+use futures::{StreamExt, stream};
 use quorumsync_client::api::{
     AbsenceQuery, AbsenceReply, ApiError, Base64, Consistency, ErrorCode,
 };
@@ -21,6 +22,8 @@ use crate::archive::{History, HistoryResult};
 
 /// Each gap costs a few chunks, so this bounds the time for which a read occupies a worker.
 pub(super) const MAX_GAPS_PER_READ: usize = 8;
+/// The pages of a proof depend on each other, so only the reads within one can overlap.
+const MAX_PARALLEL_READS: usize = 4;
 
 /// Read one page of the proof that an update is not saved.
 #[utoipa::path(
@@ -67,13 +70,15 @@ pub(super) async fn get_absence(
         .iter()
         .filter(|header| header.update_count > 0 && get_phase(header) == AdmissionPhase::Open);
     let numbers = Vec::from_iter(open_headers.map(|header| header.number));
+    let reads = numbers.chunks(MAX_GAPS_PER_READ).map(<[_]>::to_vec).map(|group| {
+        caller.read_history(move |history| -> HistoryResult<Vec<_>> {
+            group.iter().map(|&number| Ok((number, prove_gap(history, number, id)?))).collect()
+        })
+    });
+    let mut groups = stream::iter(Vec::from_iter(reads)).buffered(MAX_PARALLEL_READS);
     let mut gaps = Vec::new();
-    for group in numbers.chunks(MAX_GAPS_PER_READ) {
-        let owned_group = group.to_vec();
-        let prove_gaps = move |history: &History| -> HistoryResult<Vec<_>> {
-            owned_group.iter().map(|&number| prove_gap(history, number, id)).collect()
-        };
-        for (gap, number) in caller.read_history(prove_gaps).await?.into_iter().zip(group) {
+    while let Some(group) = groups.next().await {
+        for (number, gap) in group? {
             gaps.push(gap.ok_or_else(|| {
                 let message = format!("update {id} is saved in checkpoint {number}");
                 HttpError::new(ErrorCode::NotFound, message)
