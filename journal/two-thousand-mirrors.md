@@ -59,3 +59,23 @@ Capping each machine instead of each mirror would save the proxy. But mirrors on
 
 **The question.** Do 1,000 real mirrors return within 1.15 times the floor + 2 s, and all 2,000 within 10 s of a joint restart, and which term grows fastest? The simulator encrypts nothing and opens no sockets, and
 2,000 processes need about 600 cores. `scenarios/scale/herd-2000.toml` packs them on 153 machines with 1,024 cores.
+
+It ran once, at 28379d93, on shared AMD EPYC virtual machines, **scaled down** to 2,000 updates/s and 100 Mbit/s. No promise was violated in 956,787 answers.
+
+| seconds until `current` | floor | half | 90% | last | target |
+|---|---|---|---|---|---|
+| 1,000 return after 300 s | 26.7 | 28.0 | 29.5 | **33.9** | 32.7, missed by two mirrors |
+| all 2,000 restart after 2 s | 0.2 | 2.7 | 5.7 | **8.4** | 10 |
+
+| the mean mirror, up to the 90% | the herd | the joint restart |
+|---|---|---|
+| link | receiving 87%, sending 82% | 13%, 12% |
+| computing | 0.20 cores, with 5.7 of 8 in use on its machine | 0.18, with 5.5 in use |
+| some task waits for a core; all threads sleep | 42%; 59% | 49%; 39% |
+
+Survivors answered 99.97% of their reads during the return and the next half minute, and no gap between checkpoints exceeded 0.95 s. The whole run had 60 relapses. The link carried 92% of the updates' bytes, against 89% at the full rate.
+
+The two late mirrors each had several seconds at a third to a half of their link, early in the return. That is not traced. The last of the joint restart ran 31 to a machine that had 7 of its 8 cores in use and lost 0.4 to its host.
+
+**What grows fastest** is again the authorities' work when all mirrors start at once. The median authority's machine, with its proxy and tunnel, used 1.5 of 3 cores under 1,000 mirrors, 1.9 under 2,000, and 2.6 in the first four seconds
+of the joint restart. The simulator had predicted a herd that was 4.4 s slower at the median: it charges whole updates, and ran before idle links imported more.
