@@ -41,7 +41,7 @@ pub enum Rejection {
     RateLimited,
     /// Not the client's fault: another authority may accept the update.
     #[error(
-        "this authority is starting, fenced, lagging or out of disk space; submit to another authority"
+        "this authority is starting, fenced, retired, lagging or out of disk space; submit to another authority"
     )]
     Unavailable,
 }
