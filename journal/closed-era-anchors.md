@@ -67,3 +67,19 @@ The report of a file is reachable only through `CertifiedFile`, which keeps ever
 Eras that the file itself proves count too. A forger would omit them, so this protects nobody who has only genesis, but one rule gives the same verdict on a second check.
 
 **Cost.** A file of a closed era no longer verifies offline by default. A receipt that arrives just after a handover can take one more request to the same authority.
+
+## What a review of that change found
+
+Tried on a test network with two changes of era, through the commands and both libraries.
+
+| Finding | Fix |
+|---|---|
+| The `verify` methods of all six replies accepted a forgery by retired keys although the table had the later era. Four return no header, so the documented `verify_anchor` could not follow | They require the anchor |
+| A file with its `eras` removed printed the same `verified` for a verifier with only genesis, as did `--trust-closed-eras` | That cannot be detected offline. The report ends with the eras whose keys it trusts |
+| `--proof-file` failed on a genuine stream of a later era, although the source had that era | The source's eras are read first |
+| `--proof-file` refused an authority's URL, the only one left once mirrors have pruned | It needs only the routes for eras and headers |
+| A source that lacked the headers gave "does not lead to", as for a forgery | "cannot be linked to" |
+| `submit` had no `--trust-closed-eras` | Added |
+| A hedged read or a resent update downloaded the headers once per node: 1,576 requests for 400 ranges with four downloads, on mocks | An overtaken download pauses for eight times the duration of its batch: 544 requests. A lock would let one slow node hold up the others |
+
+Across both handovers, 24 submitting threads got 1,117 receipts, the slowest after 0.47 s. The 8 timeouts were of clients whose only URL had retired, and none of those updates was saved.

@@ -84,10 +84,14 @@ def test_package_confirms_a_proof_file_of_a_closed_era(tmp_path: Path) -> None:
         arguments = f"export balances {url} --as-of 1 --proof --genesis {cluster.genesis_path}"
         with path.open("wb") as output:
             run_command("quorumsync", *arguments.split(), stdout=output)
-        report = qs.Ledger(cluster.genesis_path).verify_file(path)
+        report, assumption = qs.Ledger(cluster.genesis_path).verify_file(path).rsplit("\n", 1)
+        assert "keys of era 0," in assumption
         remove_authority_3(cluster)
         ledger = qs.Ledger(cluster.genesis_path)
         with pytest.raises(qs.VerificationError, match="unconfirmed: checkpoint 1 "):
             ledger.verify_file(path)
-        assert qs.MirrorClient(ledger, url).verify_file(path) == report
-    assert qs.Ledger(cluster.genesis_path, trust_closed_eras=True).verify_file(path) == report
+        confirmed = qs.MirrorClient(ledger, url).verify_file(path)
+        assert confirmed == f"{report}\n{assumption.replace('era 0', 'era 1')}"
+    trusted = qs.Ledger(cluster.genesis_path, trust_closed_eras=True).verify_file(path)
+    assert trusted.startswith(report)
+    assert trusted.endswith("any era, since closed eras are trusted")

@@ -1,15 +1,20 @@
 //! Links a checkpoint of a closed era to that era's closing header, because its keys may have leaked.
 
-use futures::{StreamExt, stream};
-use quorumsync_types::{
-    CheckpointHeader, CheckpointNumber, EraTable, HeaderRange, InclusionProof, decode,
-};
+use std::time::Duration;
 
-use crate::{ClientError, NodeClient, api::Base64, reply::ReplyLimits};
+use futures::{StreamExt, stream};
+use quorumsync_types::{CheckpointHeader, CheckpointNumber, EraTable, HeaderRange, decode};
+use tokio::time::{Instant, sleep};
+
+use crate::{ClientError, NodeClient, reply::ReplyLimits};
 
 const MAX_PARALLEL_REQUESTS: usize = 8;
 /// The ranges that are listed at a time.
 const BATCH_LENGTH: usize = 64;
+/// A download that another has overtaken pauses for this multiple of the time of its cancelled batch, so
+/// it adds little traffic, but takes over if its node is the faster one.
+const OVERTAKEN_PAUSE_FACTOR: u32 = 8;
+const MAX_OVERTAKEN_PAUSE: Duration = Duration::from_secs(2);
 /// The header count from which a user is told why a read takes long: about 70 MB.
 const WARNING_HEADER_COUNT: u64 = 1 << 18;
 
@@ -22,20 +27,6 @@ impl NodeClient {
         eras: &EraTable,
     ) -> Result<(), ClientError> {
         self.verify_in_any_era(eras, || eras.verify_anchor(header)).await
-    }
-
-    /// Like [`Self::verify_anchor`], for a verified [`InclusionProof`] of checkpoint `number`.
-    pub(crate) async fn verify_inclusion_anchor(
-        &self,
-        number: CheckpointNumber,
-        proof: &Base64,
-        eras: &EraTable,
-    ) -> Result<(), ClientError> {
-        if number >= eras.get_current().first_checkpoint {
-            return Ok(());
-        }
-        let proof = proof.decode_value::<InclusionProof>()?;
-        self.verify_anchor(proof.checkpoint.get_header(), eras).await
     }
 
     /// Returns unverified headers.
@@ -67,14 +58,33 @@ impl NodeClient {
             );
         }
         while !ranges.is_empty() {
-            let download_range = move |range| async move { (range, self.get_headers(range).await) };
-            let downloads = Vec::from_iter(ranges.into_iter().map(download_range));
-            let mut replies = stream::iter(downloads).buffered(MAX_PARALLEL_REQUESTS);
-            while let Some((range, headers)) = replies.next().await {
-                eras.add_range(range, &headers?)?;
+            let started_at = Instant::now();
+            let is_overtaken = self.download_ranges(ranges, number, eras).await?;
+            if is_overtaken && !list_ranges().is_empty() {
+                sleep(MAX_OVERTAKEN_PAUSE.min(OVERTAKEN_PAUSE_FACTOR * started_at.elapsed())).await;
             }
             ranges = list_ranges();
         }
         Ok(())
+    }
+
+    /// Adds `ranges`, which checkpoint `number` needs next. Returns `true` if it has stopped because a
+    /// concurrent download, such as that of a hedged read, added one first.
+    async fn download_ranges(
+        &self,
+        ranges: Vec<HeaderRange>,
+        number: CheckpointNumber,
+        eras: &EraTable,
+    ) -> Result<bool, ClientError> {
+        let download_range = move |range| async move { (range, self.get_headers(range).await) };
+        let downloads = Vec::from_iter(ranges.into_iter().map(download_range));
+        let mut replies = stream::iter(downloads).buffered(MAX_PARALLEL_REQUESTS);
+        while let Some((range, headers)) = replies.next().await {
+            if eras.list_missing_headers(number..=number, 1) != [range] {
+                return Ok(true);
+            }
+            eras.add_range(range, &headers?)?;
+        }
+        Ok(false)
     }
 }

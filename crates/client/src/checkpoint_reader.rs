@@ -132,7 +132,6 @@ impl CheckpointReader {
         if let Some(header) = header {
             let is_whole = checkpoint.updates.len() == header.update_count as usize;
             require_match(is_whole || self.query.accounts.is_some(), "the update count", number)?;
-            self.mirror.verify_anchor(&header, &self.eras).await?;
         }
         self.query.from += 1;
         Ok((checkpoint, header))

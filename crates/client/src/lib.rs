@@ -4,6 +4,9 @@
 //! [`MirrorClient`] reads from several mirrors and fails over between them, and [`Subscription`]
 //! follows their checkpoints. [`NodeClient`] calls the routes of one node; each reply that carries a
 //! proof has a `verify` method that needs only the ledger's genesis.
+//!
+//! Retired keys can certify anything about their era. So once the `EraTable` has a later era, those methods
+//! fail with `InvalidData::MissingAnchor`, unless they run within [`NodeClient::verify_in_any_era`].
 
 mod anchor_file;
 mod anchors;

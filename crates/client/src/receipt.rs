@@ -15,7 +15,8 @@ pub struct Receipt {
     pub checkpoint: CheckpointNumber,
     pub checkpoint_digest: CheckpointDigest,
     pub outcome: Outcome,
-    /// Shared by the updates of one batch that are in the same checkpoint.
+    /// Shared by the updates of one batch that are in the same checkpoint. Check a stored one with
+    /// [`Self::from_proof`], since its own `verify` trusts retired keys.
     pub proof: Arc<InclusionProof>,
 }
 

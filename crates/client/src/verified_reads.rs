@@ -85,10 +85,10 @@ impl NodeClient {
             self.verify_freshness(reply.freshness.as_ref(), &header, consistency, eras)
         };
         if reply.status == UpdateStatus::Saved || reply.update.is_some() || reply.proof.is_some() {
+            // Checked first, because another update's anchor could be a long download.
+            let has_id = reply.update.as_ref().is_none_or(|update| update.id == id);
+            require_match(has_id, "the request", context.checkpoint)?;
             let update = self.verify_in_any_era(eras, || reply.verify(eras)).await?;
-            require_match(update.id == id, "the request", context.checkpoint)?;
-            let proof = reply.proof.as_ref().expect("a verified update has a proof");
-            self.verify_inclusion_anchor(update.checkpoint, proof, eras).await?;
             if update.checkpoint != context.checkpoint
                 || matches!(consistency, Consistency::Fresh(_))
             {
@@ -134,11 +134,9 @@ impl NodeClient {
             let query = HistoryQuery { proof: true, ..query.with_consistency(consistency) };
             let reply = self.get_history(account, query).await?;
             require_match(reply.account == account, "the request", reply.context.checkpoint)?;
-            self.verify_in_any_era(eras, || reply.verify(query, eras)).await?;
-            let numbers =
-                Vec::from_iter(reply.list_groups().map(|entries| entries[0].update.checkpoint));
-            for (number, proof) in numbers.into_iter().zip(&reply.proofs) {
-                self.verify_inclusion_anchor(number, proof, eras).await?;
+            let verify_page = || reply.verify_certificates(query, eras);
+            for header in self.verify_in_any_era(eras, verify_page).await? {
+                self.verify_anchor(&header, eras).await?;
             }
             if let Consistency::Fresh(_) = consistency {
                 let header = self.verify_context(&reply.context, eras).await?;
@@ -158,10 +156,8 @@ impl NodeClient {
         eras: &EraTable,
     ) -> Result<Manifest, ClientError> {
         let reply = self.get_checkpoint(number).await?;
-        let manifest = self.verify_in_any_era(eras, || reply.verify(eras)).await?;
-        require_match(manifest.header.number == number, "the request", manifest.header.number)?;
-        self.verify_anchor(&manifest.header, eras).await?;
-        Ok(manifest)
+        require_match(reply.header.number == number, "the request", reply.header.number)?;
+        self.verify_in_any_era(eras, || reply.verify(eras)).await
     }
 
     /// The caller verifies `context` itself.

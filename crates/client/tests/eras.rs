@@ -152,9 +152,13 @@ async fn closed_era_cannot_prove_a_current_header_as_the_ancestor_of_its_own() {
 
 /// Returns the headers from `first` through checkpoint 1,000.
 fn extend_chain(first: CheckpointHeader) -> Vec<CheckpointHeader> {
+    extend_chain_through(first, 1_000)
+}
+
+fn extend_chain_through(first: CheckpointHeader, last: u64) -> Vec<CheckpointHeader> {
     let create_child = |parent: &CheckpointHeader| {
         let (number, parent_digest) = (parent.number.next(), parent.compute_digest());
-        (number.0 <= 1_000).then_some(CheckpointHeader { number, parent_digest, ..*parent })
+        (number.0 <= last).then_some(CheckpointHeader { number, parent_digest, ..*parent })
     };
     std::iter::successors(Some(first), create_child).collect()
 }
@@ -199,6 +203,67 @@ async fn closed_era_gives_only_the_receipt_that_precedes_its_closing_header() {
         let result = client.submit(&updates[index]).await.remove(0);
         assert_eq!(result.is_ok(), is_genuine, "{result:?}");
     }
+}
+
+/// `verify_reply` checks a reply at `header`, which the keys of genesis have certified.
+fn assert_anchor_is_required(
+    header: CheckpointHeader,
+    verify_reply: impl Fn(&EraTable) -> Result<(), InvalidData>,
+) {
+    let other = CheckpointHeader { timestamp_ms: header.timestamp_ms + 1, ..header };
+    for (first, is_genuine) in [(header, true), (other, false)] {
+        let headers = extend_chain(first);
+        let eras = close_chain(&headers).eras;
+        assert_eq!(verify_reply(&eras), Err(InvalidData::MissingAnchor(header.number)));
+        eras.add_headers(&headers[..headers.len() - 1]).unwrap();
+        assert_eq!(verify_reply(&eras).is_ok(), is_genuine);
+    }
+}
+
+#[test]
+fn verify_method_of_each_reply_requires_the_anchor_of_a_closed_era() {
+    let (ledger, number) = (TestLedger::new(1, 4, 2), CheckpointNumber(5));
+    let balances = create_balances_reply(&ledger, number, 1, Consistency::AsOf(number));
+    let proof: BalanceProof = balances.proof.as_ref().unwrap().decode_value().unwrap();
+    let header = *proof.checkpoint.get_header();
+    assert_anchor_is_required(header, |eras| balances.verify(eras));
+    let mut fields = serde_json::json!(balances);
+    let entry = fields["balances"][0].as_object().unwrap().clone();
+    fields.as_object_mut().unwrap().extend(entry);
+    let balance: BalanceReply = serde_json::from_value(fields).unwrap();
+    assert_anchor_is_required(header, |eras| balance.verify(eras));
+
+    let update = create_transfer(&ledger, 1, 1);
+    let proof = prove_updates(&ledger, std::slice::from_ref(&update));
+    let (header, proof) = (*proof.checkpoint.get_header(), Base64::from_value(&proof));
+    let record = UpdateRecord::new(update.view(), header.number, Outcome::Applied);
+    let context = ReadContext::new(&header, ConsistencyLabel::AsOf);
+    let line =
+        CheckpointUpdates { context, updates: vec![record.clone()], proof: Some(proof.clone()) };
+    assert_anchor_is_required(header, |eras| line.verify(eras).map(drop));
+    let saved = UpdateReply {
+        context,
+        status: UpdateStatus::Saved,
+        update: Some(record.clone()),
+        opened_account: None,
+        proof: Some(proof.clone()),
+        freshness: None,
+    };
+    assert_anchor_is_required(header, |eras| saved.verify(eras).map(drop));
+    let timestamp_ms = header.timestamp_ms;
+    let page = HistoryReply {
+        context,
+        account: record.payer,
+        entries: vec![HistoryRecord { update: record, timestamp_ms, balance_after: Amount(0) }],
+        proofs: vec![proof],
+        has_more: false,
+        next: HistoryCursor((header.number.next(), 0)),
+        freshness: None,
+    };
+    assert_anchor_is_required(header, |eras| page.verify(HistoryQuery::default(), eras));
+
+    let checkpoint = create_checkpoint_reply(&ledger, header, Vec::new());
+    assert_anchor_is_required(checkpoint.header, |eras| checkpoint.verify(eras).map(drop));
 }
 
 #[tokio::test]
@@ -265,6 +330,28 @@ async fn closed_era_proves_only_the_balance_that_precedes_its_closing_header() {
             }
         }
     }
+}
+
+/// As those of a hedged read or of a resent update do.
+#[tokio::test]
+async fn concurrent_downloads_of_one_anchor_do_not_each_fetch_every_header() {
+    const RANGE_COUNT: usize = 400;
+    let first = TestLedger::new(1, 4, 2).genesis.to_header();
+    let headers = extend_chain_through(first, (RANGE_COUNT * MAX_RANGE_HEADERS) as u64);
+    let (ledger, header) = (close_chain(&headers), headers[1]);
+    let request_count = Arc::new(AtomicUsize::new(0));
+    let (counter, headers) = (request_count.clone(), Arc::new(headers));
+    let get_headers = async move |Path(first): Path<usize>, Query(HeadersQuery { count })| {
+        counter.fetch_add(1, Ordering::Relaxed);
+        tokio::time::sleep(Duration::from_millis(20)).await;
+        encode(&headers[first..][..count as usize].to_vec())
+    };
+    let router = Router::new().route("/v1/checkpoints/{first}/headers", get(get_headers));
+    let mirror = start_mirror(router).await;
+    let downloads = (0..4).map(|_| mirror.verify_anchor(&header, &ledger.eras));
+    futures::future::try_join_all(downloads).await.unwrap();
+    let request_count = request_count.load(Ordering::Relaxed);
+    assert!(request_count < 2 * RANGE_COUNT, "{request_count} requests");
 }
 
 #[test]

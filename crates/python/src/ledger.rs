@@ -11,7 +11,7 @@ use pyo3::prelude::*;
 use quorumsync_client::{
     files::read_genesis,
     locate_era_file, open_era_file,
-    proof_file::{CertifiedFile, ProofFileError, verify_file_certificates},
+    proof_file::{CertifiedFile, ProofFileError, describe_trusted_keys, verify_file_certificates},
 };
 use quorumsync_types::{EraTable, Genesis};
 
@@ -53,8 +53,10 @@ impl Ledger {
     ///
     /// A file about a closed era needs `MirrorClient.verify_file`, or `trust_closed_eras`.
     fn verify_file(&self, py: Python<'_>, path: PathBuf) -> PyResult<String> {
+        let assumption = describe_trusted_keys(&self.eras);
         let result = read_certified_file(py, &path, &self.eras)?.confirm_offline(&self.eras);
-        result.map(|report| report.to_string()).map_err(|error| convert_proof_error(&path, error))
+        let report = result.map_err(|error| convert_proof_error(&path, error))?;
+        Ok(format!("{report}\n{assumption}"))
     }
 }
 

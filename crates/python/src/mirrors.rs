@@ -12,7 +12,7 @@ use quorumsync_client::{
         AccountList, ApiError, Consistency, ConsistencyLabel, ErrorCode, HistoryQuery, ReadContext,
         StreamQuery, Timestamp,
     },
-    proof_file::{ProofLine, ProvenCheckpoint},
+    proof_file::{ProofLine, ProvenCheckpoint, describe_trusted_keys},
 };
 use quorumsync_types::{AccountId, CheckpointNumber, EraTable};
 
@@ -196,8 +196,11 @@ impl MirrorClient {
 
     /// Like `Ledger.verify_file`, but download the headers that link a closed era's checkpoints to its end.
     fn verify_file(&self, py: Python<'_>, path: PathBuf) -> PyResult<String> {
+        let assumption = describe_trusted_keys(&self.eras);
+        self.run_read(py, || self.mirrors.update_eras(&self.eras))?;
         let file = read_certified_file(py, &path, &self.eras)?;
-        Ok(self.run_read(py, || self.mirrors.confirm_file(file, &self.eras))?.to_string())
+        let report = self.run_read(py, || self.mirrors.confirm_file(file, &self.eras))?;
+        Ok(format!("{report}\n{assumption}"))
     }
 
     /// Follow the ledger from checkpoint `first`, with all updates or those of up to 1,000 `accounts`.

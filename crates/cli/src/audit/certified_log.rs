@@ -10,7 +10,7 @@ use quorumsync_client::ClientError;
 use quorumsync_storage::StorageError;
 use quorumsync_types::{
     CheckpointHeader, CheckpointNumber, CheckpointProof, Chunk, EraTable, Genesis, HeaderRange,
-    Manifest, ManifestWindow,
+    InvalidData, Manifest, ManifestWindow,
 };
 
 use super::History;
@@ -87,12 +87,15 @@ impl CertifiedLog {
             Ok(headers)
         };
         let fetched = self.history.fetch_anchor(header);
-        fetched.and_then(|()| self.eras.verify_anchor_with(header, read_headers)).with_context(|| {
-            format!(
-                "checkpoint {} does not lead to the checkpoint that closed era {}, so retired keys may \
+        fetched.and_then(|()| self.eras.verify_anchor_with(header, read_headers)).map_err(|error| {
+            let is_mismatch = error.is::<InvalidData>()
+                || matches!(error.downcast_ref(), Some(ClientError::Verification(_)));
+            let verb = if is_mismatch { "does not lead" } else { "cannot be linked" };
+            error.context(format!(
+                "checkpoint {} {verb} to the checkpoint that closed era {}, so retired keys may \
                  have signed it (--trust-closed-eras accepts a history that ends earlier)",
                 header.number, header.era
-            )
+            ))
         })
     }
 

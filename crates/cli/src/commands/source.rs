@@ -60,7 +60,7 @@ impl Source {
         (self.path.exists() && !self.path.is_dir()).then_some(&self.path)
     }
 
-    fn is_mirror(&self) -> bool {
+    pub fn is_mirror(&self) -> bool {
         ["http://", "https://"].iter().any(|scheme| self.path.to_string_lossy().starts_with(scheme))
     }
 
@@ -69,7 +69,7 @@ impl Source {
         if self.is_mirror() { "the mirror".to_owned() } else { self.path.display().to_string() }
     }
 
-    fn connect_to_mirrors(&self) -> Result<MirrorClient> {
+    pub fn connect_to_mirrors(&self) -> Result<MirrorClient> {
         let urls =
             self.path.to_string_lossy().split(',').map(parse_node_url).collect::<Result<_, _>>()?;
         Ok(MirrorClient::new(urls)?)

@@ -16,6 +16,7 @@ use serde_json::json;
 use tokio::time::timeout;
 
 use super::{
+    era_trust::EraTrust,
     options::Authorities,
     sign::{UpdateArguments, read_signed_update},
 };
@@ -36,6 +37,8 @@ pub struct Arguments {
     genesis: PathBuf,
     #[command(flatten)]
     authorities: Authorities,
+    #[command(flatten)]
+    era_trust: EraTrust,
     /// Print the receipt as JSON
     #[arg(long)]
     json: bool,
@@ -44,6 +47,7 @@ pub struct Arguments {
 impl Arguments {
     pub async fn run(self) -> Result<()> {
         let (genesis, eras) = open_ledger(&self.genesis)?;
+        let eras = self.era_trust.apply_to(eras);
         let (update, min_timeout) = match &self.signed {
             Some(path) => (read_signed_update(path)?, MIN_SIGNED_TIMEOUT),
             None => {

@@ -4,13 +4,15 @@ use std::{
     fs::File,
     io::{BufReader, Write, stdout},
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use quorumsync_client::proof_file::{
-    CertifiedFile, ProofFileError, ProofReport, verify_file_certificates,
+    CertifiedFile, ProofFileError, ProofReport, describe_trusted_keys, verify_file_certificates,
 };
-use quorumsync_types::{CheckpointNumber, EraTable};
+use quorumsync_types::{CheckpointNumber, EraTable, Genesis};
+use tokio::runtime::Handle;
 
 use super::source::Source;
 use crate::audit::{CertifiedLog, check_completeness, verify_log};
@@ -35,19 +37,24 @@ pub struct Arguments {
 
 impl Arguments {
     pub fn run(self) -> Result<()> {
-        let report = match (&self.statement, &self.proof_file, self.source.get_file_path()) {
-            (Some(path), _, _) => self.verify_statement(path)?,
-            (None, Some(path), _) => self.verify_with_source(path)?.0,
-            (None, None, Some(path)) => self.verify_offline(path)?,
-            (None, None, None) => return self.verify_history(),
+        let file_path = self.source.get_file_path();
+        let Some(path) = self.statement.as_deref().or(self.proof_file.as_deref()).or(file_path)
+        else {
+            return self.verify_history();
         };
-        Ok(writeln!(stdout(), "verified {report}")?)
+        let (genesis, eras) = self.source.read_ledger()?;
+        let assumption = describe_trusted_keys(&eras);
+        let report = match (&self.statement, &self.proof_file) {
+            (Some(_), _) => self.verify_statement(path, genesis, eras)?,
+            (None, Some(_)) => self.verify_with_source(path, genesis, eras)?,
+            (None, None) => self.verify_offline(path, &eras)?,
+        };
+        Ok(writeln!(stdout(), "verified {report}\n{assumption}")?)
     }
 
-    fn verify_offline(&self, path: &Path) -> Result<ProofReport> {
+    fn verify_offline(&self, path: &Path, eras: &EraTable) -> Result<ProofReport> {
         let has_range = self.from.or(self.through).is_some();
         ensure!(!has_range, "--from and --through do not apply to a proof file");
-        let (_, eras) = self.source.read_ledger()?;
         let add_hint = |error| match error {
             ProofFileError::Unconfirmed { .. } => anyhow!(
                 "{error}; run `quorumsync verify SOURCE --proof-file FILE` with a mirror, a data \
@@ -55,20 +62,37 @@ impl Arguments {
             ),
             error => error.into(),
         };
-        let result = read_certified_file(path, &eras)?.confirm_offline(&eras);
+        let result = read_certified_file(path, eras)?.confirm_offline(eras);
         result.map_err(add_hint).with_context(|| path.display().to_string())
     }
 
-    fn verify_with_source(&self, path: &Path) -> Result<(ProofReport, CertifiedLog)> {
-        let (genesis, eras) = self.source.read_ledger()?;
-        let file = read_certified_file(path, &eras)?;
-        let log = self.source.open_ledger_log(genesis, eras, Some(file.get_newest_checkpoint()))?;
-        let report = file.confirm_with(|header| log.verify_anchor(header));
-        Ok((report.with_context(|| path.display().to_string())?, log))
+    /// Takes the source's eras first, because the file of a stream holds none.
+    fn verify_with_source(
+        &self,
+        path: &Path,
+        genesis: Genesis,
+        eras: Arc<EraTable>,
+    ) -> Result<ProofReport> {
+        if !self.source.is_mirror() {
+            let log = self.source.open_ledger_log(genesis, eras, None)?;
+            return confirm_file(path, read_certified_file(path, &log.eras)?, &log);
+        }
+        let (nodes, runtime) = (self.source.connect_to_mirrors()?, Handle::current());
+        runtime.block_on(nodes.update_eras(&eras))?;
+        let result = runtime.block_on(nodes.confirm_file(read_certified_file(path, &eras)?, &eras));
+        result
+            .with_context(|| format!("cannot link {} to the end of its closed era", path.display()))
     }
 
-    fn verify_statement(&self, path: &Path) -> Result<ProofReport> {
-        let (ProofReport::Statement(mut statement), log) = self.verify_with_source(path)? else {
+    fn verify_statement(
+        &self,
+        path: &Path,
+        genesis: Genesis,
+        eras: Arc<EraTable>,
+    ) -> Result<ProofReport> {
+        let file = read_certified_file(path, &eras)?;
+        let log = self.source.open_ledger_log(genesis, eras, Some(file.get_newest_checkpoint()))?;
+        let ProofReport::Statement(mut statement) = confirm_file(path, file, &log)? else {
             bail!("--statement {} is not a statement", path.display());
         };
         self.source.require_manifests_through(&log, statement.closing.header.number)?;
@@ -111,6 +135,11 @@ impl Arguments {
         }
         Ok(())
     }
+}
+
+fn confirm_file(path: &Path, file: CertifiedFile, log: &CertifiedLog) -> Result<ProofReport> {
+    file.confirm_with(|header| log.verify_anchor(header))
+        .with_context(|| path.display().to_string())
 }
 
 fn read_certified_file(path: &Path, eras: &EraTable) -> Result<CertifiedFile> {

@@ -1,6 +1,10 @@
 //! `era`, on node processes.
 
-use std::{fs, path::PathBuf};
+use std::{
+    fs,
+    path::PathBuf,
+    time::{Duration, Instant},
+};
 
 use quorumsync_client::{Client, Receipt, api::Consistency};
 use quorumsync_node::{Settings, StorageSettings, files};
@@ -259,6 +263,8 @@ async fn stopped_mirrors_and_new_clients_follow_a_replaced_committee() {
     operator.processes.kill_nodes(&[MIRROR, NEW_MIRROR]).await;
     operator.replace_authority(0, 1);
     assert_eq!(operator.run_command("submit --signed signed.json").unwrap(), printed_receipt);
+    let trusted = operator.run_command("submit --signed signed.json --trust-closed-eras");
+    assert_eq!(trusted.unwrap(), printed_receipt);
     let checkpoint = operator.save_transfer(1).await.checkpoint;
 
     // The retired authority is the only node that this mirror knows.
@@ -296,6 +302,36 @@ async fn stopped_mirrors_and_new_clients_follow_a_replaced_committee() {
     ] {
         operator.run_command(&format!("verify {source}")).unwrap();
     }
+
+    // A stream's file holds no eras, so each kind of source has to supply them.
+    let arguments =
+        format!("stream --from {} --through {checkpoint} --verify", old_receipt.checkpoint);
+    let lines = operator.run_command(&arguments).unwrap();
+    fs::write(operator.directory.join("stream.jsonl"), lines).unwrap();
+    let output = operator.run_command("verify stream.jsonl").unwrap();
+    assert!(output.contains("assumed: no leak of a quorum's keys of era 2,"), "{output}");
+    fs::remove_file(operator.directory.join("eras.json")).unwrap();
+    let authority_url = operator.processes.urls[&to_node(1)].to_string();
+    for source in [&url, &authority_url, "../authority-1/data"] {
+        let output = operator.run_command(&format!("verify {source} --proof-file stream.jsonl"));
+        assert!(output.unwrap().contains("assumed: no leak of a quorum's keys of era 0,"));
+    }
+    operator.run_command(&format!("verify {authority_url} --proof-file statement.jsonl")).unwrap();
+}
+
+#[tokio::test]
+async fn new_standby_retries_unreachable_authorities_and_names_them() {
+    let mut operator = Operator::create(1, &[]);
+    operator.processes.initialize_nodes();
+    operator.start_nodes().await;
+    let joiner = operator.create_authority(1);
+    operator.change_era(&format!("--add-standby {joiner}"), &[1]);
+    operator.processes.kill_nodes(&[to_node(0)]).await;
+    let started_at = Instant::now();
+    let error = operator.run_command("init --settings ../authority-1/settings.toml").unwrap_err();
+    assert!(started_at.elapsed() >= Duration::from_secs(5));
+    let address = operator.load_settings(to_node(0)).peer_address.to_string();
+    assert!(error.contains("cannot fetch later eras") && error.contains(&address), "{error}");
 }
 
 #[tokio::test]

@@ -63,14 +63,15 @@ impl BalanceReply {
     pub fn verify(&self, eras: &EraTable) -> Result<(), InvalidData> {
         let claimed = AccountBalance { account: self.account, balance: Some(self.balance) };
         let verify_checkpoint = |checkpoint: &CheckpointProof| checkpoint.verify(eras);
-        verify_balances(&self.context, &[claimed], self.proof.as_ref(), verify_checkpoint).map(drop)
+        let proof = self.proof.as_ref();
+        eras.verify_anchor(&verify_balances(&self.context, &[claimed], proof, verify_checkpoint)?)
     }
 }
 
 impl BalancesReply {
     /// Verifies the balances and their checkpoint. Only `freshness` covers the consistency label.
     pub fn verify(&self, eras: &EraTable) -> Result<(), InvalidData> {
-        self.verify_with(|checkpoint| checkpoint.verify(eras)).map(drop)
+        eras.verify_anchor(&self.verify_with(|checkpoint| checkpoint.verify(eras))?)
     }
 
     /// Returns the proven header; see [`BalanceProof::verify_with`].

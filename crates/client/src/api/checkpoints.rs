@@ -31,7 +31,8 @@ impl CheckpointReply {
         )?;
         let manifest =
             Manifest { header, chunks: self.chunks.clone(), cut: self.cut.decode_value()? };
-        manifest.check_roots().map(|()| manifest)
+        manifest.check_roots()?;
+        eras.verify_anchor(&header).map(|()| manifest)
     }
 }
 

@@ -154,7 +154,20 @@ impl HistoryReply {
     /// the cursor of `query` and `next`, in its order. So successive pages list no entry twice.
     ///
     /// This covers neither `balance_after`, nor the reply's checkpoint, nor that no entry is missing.
+    /// A page can need more anchors than `eras` caches, so read those of closed eras with
+    /// [`crate::NodeClient::get_verified_history`].
     pub fn verify(&self, query: HistoryQuery, eras: &EraTable) -> Result<(), InvalidData> {
+        self.verify_certificates(query, eras)?
+            .iter()
+            .try_for_each(|header| eras.verify_anchor(header))
+    }
+
+    /// Like [`Self::verify`], but returns the headers whose anchors the caller has to verify, oldest first.
+    pub(crate) fn verify_certificates(
+        &self,
+        query: HistoryQuery,
+        eras: &EraTable,
+    ) -> Result<Vec<CheckpointHeader>, InvalidData> {
         let number = self.context.checkpoint;
         eras.check_ledger_id(self.context.ledger_id)?;
         require_match(self.list_groups().count() == self.proofs.len(), "the proof count", number)?;
@@ -170,14 +183,16 @@ impl HistoryReply {
                 (self.next, query.cursor.unwrap_or(HistoryCursor::MAX))
             }
         };
-        let mut positions = Vec::new();
+        let (mut headers, mut positions) = (Vec::new(), Vec::new());
         for (entries, proof) in groups {
-            positions.extend(verify_entries(entries.into_iter(), proof, eras)?.1);
+            let (header, cursors) = verify_entries(entries.into_iter(), proof, eras)?;
+            headers.push(header);
+            positions.extend(cursors);
         }
         let is_ordered = positions.is_sorted_by(|left, right| left < right);
         require_match(is_ordered, "the entries' order", number)?;
         let is_in_range = start <= end && positions.iter().all(|it| (start..end).contains(it));
-        require_match(is_in_range, "the page's cursor or next", number)
+        require_match(is_in_range, "the page's cursor or next", number).map(|()| headers)
     }
 }
 

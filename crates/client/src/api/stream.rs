@@ -76,6 +76,15 @@ impl CheckpointUpdates {
     /// Returns its header, whose `update_count` shows whether the list is the whole checkpoint. No
     /// proof shows that a filtered list is complete; a proven balance does.
     pub fn verify(&self, eras: &EraTable) -> Result<CheckpointHeader, InvalidData> {
+        let header = self.verify_certificate(eras)?;
+        eras.verify_anchor(&header).map(|()| header)
+    }
+
+    /// Like [`Self::verify`], but leaves the header's anchor to the caller.
+    pub(crate) fn verify_certificate(
+        &self,
+        eras: &EraTable,
+    ) -> Result<CheckpointHeader, InvalidData> {
         let (header, _) = verify_records(&self.updates, self.proof.as_ref(), eras)?;
         self.context.check_header(&header).map(|()| header)
     }

@@ -117,7 +117,7 @@ impl UpdateReply {
         if self.context.checkpoint <= header.number {
             self.context.check_header(&header)?;
         }
-        Ok(claimed)
+        eras.verify_anchor(&header).map(|()| claimed)
     }
 }
 

@@ -45,14 +45,29 @@ impl CertifiedFile {
     }
 }
 
+/// Returns the line that completes a [`ProofReport`]: whose keys could have forged a file that `eras` accepts.
+/// Call it before a file or a source adds eras, since those keys could have forged these too.
+pub fn describe_trusted_keys(eras: &EraTable) -> String {
+    let scope = match eras.get_current().number() {
+        _ if eras.is_trusting_closed_eras() => "any era, since closed eras are trusted".to_owned(),
+        number => format!("era {number}, the newest known beforehand, or of a later era"),
+    };
+    format!("assumed: no leak of a quorum's keys of {scope}")
+}
+
 impl MirrorClient {
+    /// Appends the later eras of the first mirror that answers. The file of a stream holds none.
+    pub async fn update_eras(&self, eras: &EraTable) -> Result<(), ClientError> {
+        self.read_any(|mirror| mirror.update_eras(eras)).await
+    }
+
     /// Fetches later eras, and the headers from each checkpoint of `file` to the end of its closed era.
     pub async fn confirm_file(
         &self,
         file: CertifiedFile,
         eras: &EraTable,
     ) -> Result<ProofReport, ClientError> {
-        self.read_with_retries(|mirror| mirror.update_eras(eras)).await?;
+        self.update_eras(eras).await?;
         for header in &file.headers {
             self.read_with_retries(|mirror| mirror.verify_anchor(header, eras)).await?;
         }

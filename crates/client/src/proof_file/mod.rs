@@ -5,7 +5,7 @@ mod report;
 mod statement;
 mod verification;
 
-pub use confirmation::CertifiedFile;
+pub use confirmation::{CertifiedFile, describe_trusted_keys};
 use quorumsync_types::{
     AccountId, CheckpointHeader, CheckpointNumber, CheckpointProof, EraTable, EraTransition,
     InvalidData, require_match,

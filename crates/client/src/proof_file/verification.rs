@@ -202,7 +202,7 @@ fn verify_line(line: &[u8], eras: &EraTable) -> Result<ProvenLine, InvalidData> 
         }
         ProofLine::Closing(balance) => ProvenLine::Closing(balance.verify(eras)?),
         ProofLine::Checkpoint(line) => ProvenLine::Checkpoint {
-            header: line.verify(eras)?,
+            header: line.verify_certificate(eras)?,
             listed_count: line.updates.len() as u64,
         },
     })

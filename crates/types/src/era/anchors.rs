@@ -109,7 +109,7 @@ impl EraTable {
         let numbers = CheckpointNumber::GENESIS.next()..next_era.first_checkpoint;
         require_match(numbers.contains(&header.number), "era", header.number)?;
         match self.match_anchor(header.to_vote()) {
-            Err(InvalidData::MissingAnchor(_)) if self.anchors.lock().is_anchor_optional => Ok(()),
+            Err(InvalidData::MissingAnchor(_)) if self.is_trusting_closed_eras() => Ok(()),
             result => result,
         }
     }
@@ -119,6 +119,10 @@ impl EraTable {
     /// fewer than a quorum of that era's keys have leaked (journal/closed-era-anchors.md).
     pub fn trust_closed_eras(&self) {
         self.anchors.lock().is_anchor_optional = true;
+    }
+
+    pub fn is_trusting_closed_eras(&self) -> bool {
+        self.anchors.lock().is_anchor_optional
     }
 
     /// Tells whether headers have to be added before [`Self::verify_anchor`] can decide.
