@@ -11,3 +11,6 @@ And an authority whose children report delay serves only what its last burst has
 **Not fixed**, and no fix was tried.
 
 **Test.** The expected failure `unaided_herd_stays_current_after_its_catch_up`.
+
+**With 300 mirrors.** The ignored test `unaided_herd_of_300_mirrors_catches_up` ran once at fef7fb80, in 38 minutes on a busy machine. All 300 caught up within 34.6 s, against a bound of 116 s.
+It failed all the same: two had relapsed at the end, by 2.25 and 3.5 s, and one of them had lagged by 5.0 s.
