@@ -65,6 +65,12 @@ impl Coverage {
         Ok(coverage)
     }
 
+    /// A store that starts from a snapshot gets its `base` after the listing. Whatever the archive lacks
+    /// through `base` is a gap from then on.
+    pub fn extend_to_base(&mut self, base: CheckpointNumber) {
+        self.written_through = self.written_through.max(base);
+    }
+
     pub fn get_written_through(&self) -> CheckpointNumber {
         self.written_through
     }

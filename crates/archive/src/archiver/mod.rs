@@ -84,6 +84,8 @@ pub struct Archiver {
     /// `None` until the archive is listed, and again when its marker is not this node's.
     state: Option<State>,
     counters: ArchiveCounters,
+    /// Outlasts `state`, so that the lag keeps rising while the archive is detached.
+    newest_timestamp_ms: Option<u64>,
     /// Of the access to the archive, and then of each task of a step.
     retries: [Retry; 7],
 }
@@ -130,6 +132,7 @@ impl Archiver {
             context,
             state: None,
             counters: ArchiveCounters::default(),
+            newest_timestamp_ms: None,
             retries: Default::default(),
         }
     }
@@ -137,7 +140,10 @@ impl Archiver {
     /// Does a bounded amount of work, and returns whether more is due at once. Call it again within
     /// about a second in any case.
     pub fn run_step(&mut self, now: Instant) -> bool {
-        let Self { context, state, counters, retries } = self;
+        let Self { context, state, counters, newest_timestamp_ms, retries } = self;
+        if let Some(state) = state {
+            *newest_timestamp_ms = state.coverage.newest_timestamp_ms;
+        }
         let [access, extension, refill, expiry, scrub, snapshots, genesis_files] = retries;
         let delay = context.get_check_interval();
         let is_accessible = access.run_task(now, delay, || context.check_access(state, now));
@@ -173,6 +179,7 @@ impl Archiver {
         let progress = ArchiveProgress {
             failure: self.retries.iter().find_map(Retry::get_error).map(ToString::to_string),
             counters: ArchiveCounters { failures, ..self.counters },
+            newest_timestamp_ms: self.newest_timestamp_ms,
             ..ArchiveProgress::default()
         };
         let Some(State { coverage, expiry, .. }) = &self.state else { return progress };
@@ -278,8 +285,8 @@ impl Step<'_> {
         // A node that syncs again cannot compare a segment with its own chain any earlier.
         let unread = (self.coverage.get_oldest_unread())
             .filter(|name| name.last <= context.store.get_stored_through());
-        let first =
-            self.coverage.get_written_through().max(context.store.get_pruned_through()).next();
+        self.coverage.extend_to_base(context.store.get_pruned_through());
+        let first = self.coverage.get_written_through().next();
         let next_segment = match self.coverage.may_write() {
             true => find_sealed_segment(&context.store, context.options.interval, first),
             false => Ok(None),

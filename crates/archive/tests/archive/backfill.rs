@@ -97,3 +97,18 @@ fn store_that_starts_from_a_snapshot_prunes_despite_earlier_gaps_but_not_across_
         CHAIN.compare_checkpoint(&reader, CheckpointNumber(number)).unwrap();
     }
 }
+
+#[test]
+fn history_before_a_snapshot_is_a_gap_before_the_first_segment_is_written() {
+    let (_, other_objects) = create_archive();
+    Node::create_archived(&other_objects, None);
+    let snapshot = CHAIN.create_reader(&other_objects).read_snapshot(CheckpointNumber(LAST));
+    let snapshot = snapshot.unwrap().unwrap();
+    let (bucket, objects) = create_archive();
+    let mut node = Node::create(&objects, None);
+    node.run_for_seconds(1).unwrap();
+    node.writer.install_snapshot(&snapshot).unwrap();
+    node.run_for_seconds(1).unwrap();
+    assert!(bucket.list_paths("segments").is_empty());
+    assert_eq!(node.get_progress().gaps, [to_numbers(1, snapshot.header().number.0)]);
+}

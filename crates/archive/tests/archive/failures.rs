@@ -33,6 +33,18 @@ fn failed_archive_stops_pruning_until_it_recovers() {
     }
 }
 
+#[test]
+fn lag_stays_known_while_the_marker_is_unreadable() {
+    let (bucket, objects) = create_archive();
+    let mut node = Node::create_archived(&objects, None);
+    let expected = node.get_progress().newest_timestamp_ms.unwrap();
+    bucket.write_bytes("archive.json", b"?".into());
+    let error = node.run_for_seconds(3).unwrap_err();
+    assert!(error.contains("archive.json is damaged"), "{error}");
+    assert_eq!(node.get_archived_through(), None);
+    assert_eq!(node.get_progress().newest_timestamp_ms, Some(expected));
+}
+
 /// Stores and archives the chain a window at a time, until the first error.
 fn run_until_error(node: &mut Node) -> Option<()> {
     (6..=LAST).step_by(6).try_for_each(|last| {

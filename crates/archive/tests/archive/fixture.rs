@@ -121,7 +121,7 @@ pub struct Node {
     pub disk: MemoryFileSystem,
     pub store: StoreReader,
     pub options: ArchiverOptions,
-    writer: StoreWriter,
+    pub writer: StoreWriter,
     archiver: Archiver,
     objects: Objects,
     now: Instant,
