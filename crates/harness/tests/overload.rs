@@ -240,6 +240,22 @@ fn snapshot_spreads_through_a_herd_of_empty_mirrors() {
 }
 
 #[test]
+fn herd_trades_a_snapshot_that_is_only_seconds_old() {
+    // The snapshot of 80 MB was taken after 66 s, and only two mirrors have it.
+    let case = OverloadCase {
+        mirror_count: 10,
+        affected_count: 8,
+        zone_count: 1,
+        account_count: 10_000_000,
+        overload: Overload::StartFromSnapshot,
+        duration_s: 74,
+        ..OverloadCase::DEFAULT
+    };
+    let figures = assert_targets(case);
+    assert!(figures.meets_time_target(1.15, 3.0), "{figures:?}");
+}
+
+#[test]
 fn distant_authorities_are_used_although_their_first_reply_is_slow() {
     let size = HerdSize { authorities: 7, outage_s: 100, chunk_kib: 512, ..HerdSize::DEFAULT };
     for seed in 1..=6 {

@@ -78,6 +78,8 @@ struct RunningJob {
     /// The last checkpoint of its windows, or genesis.
     last_window_number: CheckpointNumber,
     chunk_bytes: usize,
+    /// The size of the balances of its snapshot, or 0.
+    snapshot_bytes: usize,
 }
 
 impl StoreQueue {
@@ -120,9 +122,11 @@ impl StoreQueue {
 
     /// Returns the used share of the queue, from 0 to 1.
     pub fn measure_occupancy(&self) -> f64 {
-        // A longer queue does not help a slow disk.
-        let byte_limit =
-            self.recent_bytes.max(TUNING.min_store_queue_bytes).min(self.max_byte_limit);
+        // A longer queue does not help a slow disk, but it keeps the link busy while a snapshot is stored.
+        let snapshot_bytes = self.running_job.as_ref().map_or(0, |job| job.snapshot_bytes);
+        let byte_limit = (self.recent_bytes.max(snapshot_bytes))
+            .max(TUNING.min_store_queue_bytes)
+            .min(self.max_byte_limit);
         ((self.queued_bytes + self.writing_bytes) as f64 / byte_limit as f64).min(1.0)
     }
 
@@ -366,7 +370,9 @@ impl StoreQueue {
         self.queued_bytes -= chunk_bytes + count_window_bytes(&self.windows);
         self.written_checkpoints.clear();
         let last_window_number = self.windows.iter().map(VerifiedWindow::last_number).max();
+        let account_count = self.snapshot.as_ref().map_or(0, |state| state.header().account_count);
         self.running_job = Some(RunningJob {
+            snapshot_bytes: account_count as usize * size_of::<u64>(),
             started_at: now,
             last_window_number: last_window_number.unwrap_or_default(),
             chunk_bytes,
@@ -399,7 +405,11 @@ fn count_window_bytes(windows: &[VerifiedWindow]) -> usize {
 
 #[cfg(test)]
 mod tests {
-    use quorumsync_types::{describe_chunks, pack_chunks};
+    use quorumsync_types::{
+        CheckpointProof, SnapshotAssembler, SnapshotDigests, SnapshotOffer, SnapshotPart,
+        compute_balances_root, compute_state_root, describe_chunks, pack_chunks,
+        testing::TestLedger,
+    };
 
     use super::*;
     use crate::{Action, fetch::tests::create_state};
@@ -474,6 +484,46 @@ mod tests {
             _ => None,
         });
         assert_eq!(Vec::from_iter(batch_lengths), [1, 64, 64]);
+    }
+
+    /// Returns a snapshot of `part_count` parts in which every balance is 0.
+    fn create_snapshot(part_count: usize) -> Snapshot {
+        let (ledger, bytes) =
+            (TestLedger::new(1, 1, 100), bytes::Bytes::from(vec![0; MAX_CHUNK_BYTES]));
+        let balances = vec![0; part_count * MAX_CHUNK_BYTES / size_of::<u64>()];
+        let header = CheckpointHeader {
+            number: CheckpointNumber(1),
+            account_count: balances.len() as u64,
+            state_root: compute_state_root(
+                compute_balances_root(&balances),
+                ledger.genesis.keys_digest,
+            ),
+            ..ledger.genesis.to_header()
+        };
+        let parts = (0..part_count as u32).map(SnapshotPart::Balances);
+        let mut digests = SnapshotDigests::new(&ledger.genesis);
+        parts.clone().for_each(|part| _ = digests.add_part(&header, part, &bytes));
+        let checkpoint =
+            CheckpointProof { ancestors: Vec::new(), certificate: ledger.certify(header) };
+        let offer = SnapshotOffer { checkpoint, digests };
+        let mut assembler =
+            SnapshotAssembler::new(offer, &ledger.eras, header.account_count).unwrap();
+        parts.for_each(|part| assembler.add_part(part, bytes.clone()).unwrap());
+        assembler.to_snapshot().unwrap()
+    }
+
+    #[test]
+    fn queue_grows_to_the_size_of_a_snapshot_that_is_being_stored_within_its_memory_limit() {
+        let (state, mut events) = (create_state(&[]), Events::default());
+        let mut queue = StoreQueue::new(UpdatePadding::default());
+        queue.push_snapshot(Box::new(create_snapshot(
+            2 * TUNING.min_store_queue_bytes / MAX_CHUNK_BYTES,
+        )));
+        queue.advance(&state, &mut events);
+        queue.queued_bytes = TUNING.min_store_queue_bytes;
+        assert_eq!(queue.measure_occupancy(), 0.5);
+        queue.max_byte_limit = TUNING.min_store_queue_bytes;
+        assert!(queue.is_full());
     }
 
     #[test]

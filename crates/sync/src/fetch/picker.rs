@@ -360,7 +360,12 @@ impl Round<'_> {
     fn find_importers(&self, class: Class) -> Importers {
         let progress = &self.state.progress;
         // Sharding leaves gaps among the oldest chunks, behind which the feed's checkpoints would pile up.
-        if class == Class::Seed && progress.mode == Mode::Recovering && !progress.has_deficit() {
+        // The order of a snapshot's parts does not matter.
+        if class == Class::Seed
+            && progress.mode == Mode::Recovering
+            && !progress.has_deficit()
+            && progress.snapshot.is_none()
+        {
             return Importers::ALONE;
         }
         let newest = self.missing.get_newest().map(get_checkpoint).unwrap_or_default();
