@@ -55,3 +55,25 @@ In the trace, members had hardly any chunk left to request throughout. A window 
 | **a quarter** (kept) | 20.6 | 22.1 |
 | a quarter while the link is underused | 21.1 | 22.4 |
 | half while the link is underused | 20.9 | 22.6 |
+
+## The end of a catch-up under attack
+
+In the zone outage on separate machines, 80 honest mirrors had 99% of their bytes after 12.9 s. But 19 of them then stood still for 2 to 6 s, a few checkpoints from the head, while their feeds ran.
+The simulator shows the same in some seeds of `--cases zone-outage --authorities 16 --mirrors 80 --outage-s 100 --chunk-kib 640 --reads-per-s 10`. Its traces had two causes:
+
+- **No chunk was requested.** The mirror waited for a dripping feed parent, and then for refills from dripping peers. A lagging mirror allows each of those 2 s, in case its link is full.
+- **A new chunk waited for a dripping peer.** Its timeout still derived from the latencies of the full pipeline, and the early hedge of the last chunks covered only old ones.
+
+Across 200 ms, the last mirror's link had stood still for 3 s in mid-download. It had stored exactly what it had received, so it probably waited for a window of manifests, whose timeout grows with its size.
+
+A fast link that is idle now waits at most 500 ms for the feed, 150 ms for a chunk and 400 ms for a window. It counts as fast if it has carried three times the ledger's rate, so a peak or a thin link is not affected.
+
+| seeds 1 to 6, means | half | 90% | last | the worst seed | relapses in all | duplicates |
+|---|---|---|---|---|---|---|
+| before | 13.12 | 13.48 | 14.40 | 15.7 | 12 | 0.9% |
+| the limit for the feed alone | 13.05 | 13.52 | 14.02 | 15.0 | 4 | 1.0% |
+| instead, forgetting the latencies and the retry budget's debt when the link drains (dropped) | 13.00 | 13.47 | 14.25 | 15.8 | 12 | 1.0% |
+| all three limits | 12.90 | 13.15 | 13.35 | 13.6 | 4 | 1.3% |
+| **the same, once the link has been idle for 150 ms** (kept) | 13.05 | 13.33 | 13.92 | 14.9 | 10 | 1.1% |
+
+Without that last condition, a mirror with a slow disk downloaded 8.9% twice: it requests in bursts, and hedged the end of each.

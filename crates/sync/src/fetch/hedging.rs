@@ -51,6 +51,9 @@ impl Fetcher {
     ) -> Option<Duration> {
         let now = state.now();
         self.requests.review_arrivals(state);
+        if !self.requests.is_link_idle() {
+            self.busy_at = now;
+        }
         let (mut due_ids, mut next_deadline) = (Vec::new(), None);
         for (id, request) in self.requests.iter() {
             // A hedged request can only expire, and a tick comes before that.
@@ -112,6 +115,7 @@ impl Fetcher {
             false if is_last => mirror_timeout / TUNING.tolerance_factor + TUNING.timeout_margin,
             false => mirror_timeout,
         };
+        let idle_timeout = self.find_idle_link_timeout(state, key);
         // Reads do not wait for a source that a much later request has overtaken, or for a window, which
         // is small near the head.
         let is_urgent = !state.progress.is_lagging()
@@ -123,7 +127,7 @@ impl Fetcher {
         let start = request.sent_at + 2 * path_time;
         let hedge_at = request.sent_at
             + path_time
-            + (hedge_timeout * budget_factor).min(TUNING.request_expiry);
+            + (hedge_timeout * budget_factor).min(idle_timeout.unwrap_or(TUNING.request_expiry));
         // Other requests become overdue one at a time, like TCP's loss probes (RFC 8985).
         let probe_at = match self.is_delay_remote(state, key, request) {
             true => start,
@@ -145,12 +149,36 @@ impl Fetcher {
     fn is_last_chunk(&self, state: &State, key: Key) -> bool {
         let is_old =
             |position: ChunkPosition| !is_recent(position.checkpoint, state.progress.target);
-        matches!(key, Key::Chunk(position) if is_old(position))
+        self.requests.is_link_idle()
+            && matches!(key, Key::Chunk(position) if is_old(position))
             // The newest chunks usually await their import, and are little work for a fast link.
             && (self.missing.unrequested().view_all().find_oldest())
                 .is_none_or(|oldest| !is_old(oldest) && self.requests.is_bulk_download(state))
-            && 8 * self.requests.link().get_in_flight_bytes() < self.requests.compute_link_limit()
             && self.requests.list_peers(key).count() == 1
+    }
+
+    /// Returns how long a fast link waits for `key` with too little other work, if it does. The usual timeouts
+    /// are then those of a full link: seconds for a long window, and more than a read waits for a chunk.
+    fn find_idle_link_timeout(&self, state: &State, key: Key) -> Option<Duration> {
+        let (requests, progress) = (&self.requests, &state.progress);
+        let (is_awaited, timeout) = match key {
+            Key::Window(_) => (
+                progress.is_lagging()
+                    && requests.is_pipeline_deep()
+                    && requests.is_link_underused(),
+                TUNING.queue_time,
+            ),
+            Key::Chunk(_) => (
+                // The last replies of a burst have only queued behind the others.
+                progress.mode != Mode::CatchingUp
+                    && self.has_spare_link(state)
+                    && self.busy_at + TUNING.timeout_margin <= state.now(),
+                TUNING.timeout_margin,
+            ),
+            Key::Headers(_) => return None,
+        };
+        (is_awaited && requests.list_peers(key).count() < TUNING.tolerance_factor as usize)
+            .then(|| timeout + state.estimate_jitter())
     }
 
     /// Tells whether a delay of `request` is due to its source. Near the head a replica has no recent
@@ -178,14 +206,15 @@ impl Fetcher {
         let (now, Some(request)) = (state.now(), self.requests.get(id)) else { return };
         let (age, item) = (now - request.sent_at, request.item.clone());
         let is_overdue = request.phase == Phase::Overdue;
-        let is_last = self.is_last_chunk(state, id.0);
+        let is_awaited =
+            self.is_last_chunk(state, id.0) || self.find_idle_link_timeout(state, id.0).is_some();
         let is_delay_remote = self.is_delay_remote(state, id.0, request);
         let is_eligible = |peer: &Peer, latency: Duration| {
             let is_cheaper = Class::new(peer, &state.progress) < request.class;
             let is_last_resort = peer.id.is_authority() && !id.1.is_authority();
             latency < age
                 && (is_overdue
-                    || is_last && peer.is_zone_mirror()
+                    || is_awaited && peer.is_zone_mirror()
                     || is_delay_remote
                         && (is_cheaper || is_last_resort && state.progress.has_deficit()))
                 // A source that is as late with another request is no faster, whatever its estimate.

@@ -8,10 +8,16 @@ use rand_chacha::ChaCha8Rng;
 
 use super::{
     Fetcher, Item, Key, WindowDemand,
+    item::WindowRequest,
     source::REQUEST_UNIT_BYTES,
     tests::{NUMBER, create_state},
 };
-use crate::{Action, events::Events, progress::Progress, state::State};
+use crate::{
+    Action,
+    events::Events,
+    progress::{Mode, Progress},
+    state::State,
+};
 
 const TARGET: CheckpointNumber = CheckpointNumber(100);
 const SECOND: Duration = Duration::from_secs(1);
@@ -42,6 +48,25 @@ impl Download {
         let key = Item::SnapshotPart(NUMBER, SnapshotPart::Balances(0)).to_key();
         let source = self.fetcher.requests.get_source_mut((key, peer));
         source.estimator.record_lower_bound(REQUEST_UNIT_BYTES, latency);
+    }
+
+    /// Completes a window and 125 MiB of other requests in `latency`.
+    fn measure_link(&mut self, latency: Duration) {
+        let (state, requests) = (&mut self.state, &mut self.fetcher.requests);
+        let first = CheckpointNumber(0);
+        let window = WindowRequest { first, length: 1, expected_through: first, byte_count: 0 };
+        let parts =
+            (100..600).map(|index| Item::SnapshotPart(NUMBER, SnapshotPart::Balances(index)));
+        let items = Vec::from_iter(parts.chain([Item::Window(window)]));
+        let peer = state.peers.iter().last().unwrap();
+        for item in &items {
+            requests.send_request(state, &mut Events::default(), peer, item.clone());
+        }
+        let id = peer.id;
+        state.clock.reading.monotonic += latency;
+        for item in items {
+            requests.complete_request(state, (item.to_key(), id), true);
+        }
     }
 
     fn add_deficit(&mut self, wait_time: Duration) {
@@ -134,4 +159,31 @@ fn window_at_the_head_is_hedged_in_time_without_a_retry_budget() {
     download.fetcher.retry_budget.charge_bytes(u32::MAX.into());
     assert_eq!(download.advance(Duration::ZERO, Some(NUMBER.0)).len(), 1);
     assert_eq!(download.advance(SECOND / 2, Some(NUMBER.0)).len(), 1);
+}
+
+#[test]
+fn idle_fast_link_waits_briefly_for_a_window_whatever_the_latency_of_the_full_link() {
+    let mut download = Download::new(0);
+    // The first window of a long catch-up goes to several sources in any case.
+    download.state.progress.mode = Mode::Recovering;
+    download.measure_link(SECOND);
+    for peer in download.list_peers() {
+        download.state.peers.get_mut(peer).unwrap().manifests_through = TARGET;
+    }
+    assert_eq!(download.advance(Duration::ZERO, Some(1)).len(), 1);
+    assert_eq!(download.advance(SECOND / 4, Some(1)), []);
+    assert_eq!(download.advance(SECOND / 4, Some(1)).len(), 1);
+}
+
+#[test]
+fn idle_fast_link_hedges_a_chunk_twice_before_a_read_fails() {
+    let mut download = Download::new(1);
+    download.state.progress = Progress::new(download.state.progress.stored);
+    for peer in download.list_peers() {
+        download.state.peers.get_mut(peer).unwrap().is_in_zone = true;
+    }
+    download.measure_link(SECOND);
+    download.fetcher.retry_budget.charge_bytes(u32::MAX.into());
+    let request_counts = [(); 5].map(|()| download.advance(SECOND / 5, None).len());
+    assert_eq!(request_counts, [1, 1, 1, 0, 0]);
 }

@@ -42,8 +42,8 @@ pub(crate) use item::{Item, Key, RUN_BYTES, is_snapshot_part, list_run, locate_s
 pub(crate) use log_cache::LogCache;
 pub(crate) use missing::MissingChunks;
 use quorumsync_types::{
-    CheckpointNumber, ChunkPosition, ChunkReply, DataRequest, IncidentKind, Lane, NodeId,
-    VerifiedChunk,
+    CUT_INTERVAL, CheckpointNumber, ChunkPosition, ChunkReply, DataRequest, IncidentKind, Lane,
+    NodeId, VerifiedChunk,
 };
 use rand::seq::IteratorRandom;
 use rand_chacha::ChaCha8Rng;
@@ -86,6 +86,8 @@ pub(crate) struct Fetcher {
     link_probes: LinkProbes,
     /// The requests of a bulk download are reviewed no earlier than this.
     next_review_at: Duration,
+    /// The last review at which the link was not idle.
+    busy_at: Duration,
 }
 
 impl Fetcher {
@@ -102,6 +104,7 @@ impl Fetcher {
             audited_at: Duration::ZERO,
             link_probes: LinkProbes::default(),
             next_review_at: Duration::ZERO,
+            busy_at: Duration::ZERO,
         }
     }
 
@@ -142,6 +145,15 @@ impl Fetcher {
         let first_timeout =
             (events.actions.len() > action_count).then(|| state.now() + TUNING.timeout_margin);
         find_next_deadline(state.now(), [new, damaged, review, import, first_timeout])
+    }
+
+    /// Tells whether a deep pipeline is almost empty, and has carried several times the ledger's rate.
+    pub fn has_spare_link(&self, state: &State) -> bool {
+        let byte_count = || state.progress.estimate_checkpoint_bytes() as u64;
+        self.requests.is_link_idle()
+            && self.is_pipeline_deep()
+            && (self.requests.link().estimate_duration(byte_count()))
+                .is_some_and(|duration| duration * TUNING.tolerance_factor < CUT_INTERVAL)
     }
 
     /// Returns how long the machine's inputs may accumulate: the time for one run of a bulk download. That

@@ -191,6 +191,10 @@ impl RequestTable {
         self.measure_link_use() < 0.75
     }
 
+    pub fn is_link_idle(&self) -> bool {
+        8 * self.link.get_in_flight_bytes() < self.compute_link_limit()
+    }
+
     /// Returns the bytes by which the link's depth is below its peak.
     pub fn measure_shortfall(&self, now: Duration) -> u64 {
         let peak_depth = self.peak_depth.map_or(0.0, |peak| peak.get_sum(now));

@@ -11,7 +11,7 @@ use crate::{
     fetch::{Item, SnapshotDownload, WindowDemand},
     live::{FeedPool, Resolution, Stage},
     progress::is_recent,
-    timers::Timer,
+    timers::{Timer, find_next_deadline},
     tuning::TUNING,
     verification::CertifiedCheckpoint,
 };
@@ -293,6 +293,13 @@ impl SyncMachine {
             &self.pool,
             (checkpoint.manifest(), verified_at),
         );
+        // The feed of a lagging mirror may take seconds, in case its link is full. A spare link obtains the
+        // chunks before a read fails.
+        let latest = verified_at + TUNING.probe_timeout / 2 + self.state.estimate_jitter();
+        let deadline = match self.fetcher.has_spare_link(&self.state) {
+            true => find_next_deadline(self.state.now(), [deadline.map(|time| time.min(latest))]),
+            false => deadline,
+        };
         self.timers.set_deadline(Timer::Admission, deadline);
         deadline.is_some()
     }
