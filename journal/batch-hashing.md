@@ -31,3 +31,12 @@ end before the hardware prefetcher has found them.
 
 **Cost.** Hashing everything is about 1.5 times slower, which a start pays once and a catch-up at each commit. Cloning the larger tree for readers would take 0.2 to 0.5 ms
 with 10 million accounts and 15 to 19 ms with 100 million. Copying only the changed paths takes 0.4 to 0.6 and 1.2 to 1.7 ms, so that is the one method.
+
+**Lanes of the native width.** Sixteen lanes take 32 registers with AVX2, which has 16. We expected the spills to cost much, and they cost 6 to 8%. These are ns per input, as the best of 60 repetitions
+in two runs on the same CPU, which also ran the AVX2 code:
+
+| input | AVX2, 16 lanes | AVX2, 8 lanes | AVX-512, before | AVX-512, now |
+|---|---|---|---|---|
+| 1 KiB, scattered over 80 MB | 381, 382 | 358, 363 | 182, 185 | 176, 179 |
+| 512 bytes, in the cache | 175, 175 | 160, 162 | 74, 75 | 71, 72 |
+| 64 bytes | 28, 29 | 26, 26 | 14, 15 | 14, 14 |

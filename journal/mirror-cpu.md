@@ -111,3 +111,48 @@ First touches come on top: about 550 MiB, or 2.3 s, of which 256 MiB are the chu
 
 A second reading of the three `unsafe` calls in `pinned_keys.rs` found no fault. rustix, memmap2 and socket2 offer no lease, and a wrapper of `mremap` would be as unsafe. Two cases escape the lease, and are now documented:
 a writer on another host of a shared file system, and one that outwaits a node paused for 45 s. That node uses wrong keys for up to a second before it stops, or gets `SIGBUS`.
+
+## Second pass
+
+Profiles of `93abcc0f` in both scenarios, on a 32-core virtual machine with AVX-512 and a load average of 130 to 200. Each column is one mirror in one run, in ns per update.
+
+| | Herd | Live | Live, after this pass |
+|---|---|---|---|
+| Page faults, nearly all first touches | 1,170 | 580 | 480 |
+| Sockets, AES-GCM and rustls | 440 | 740 | 830 |
+| Decoding | 130 | 250 | 260 |
+| Verification; for a live mirror also sorting and packing | 120 | 680 | 570 |
+| Execution, index, state root and its copy | 170 | 500 | 510 |
+| Writes and commits | 170 | 160 | 180 |
+| Scrub | 0 | 380 | 150 |
+| The sync machine, wake-ups, the runtime and HTTP | 360 | 1,050 | 1,080 |
+| **Total** | **2,560** | **4,340** | **4,060** |
+
+| Change | Gain by itself |
+|---|---|
+| The chunk cache evicts what no follower lacks in any order. One rare chunk had kept all later ones. | A member's peak fell from 889 to 908 MiB to 699 to 754, and its median from 2.68 to 2.21 us, in one run each |
+| [ring's AES-GCM](tls-records.md#ring-where-aws-lc-has-no-vector-aes) without AVX-512 | about 120 ns for a mirror that only sends or only receives; nothing with AVX-512 |
+| A mirror's scrub checks the CRC first, and opens a segment once per step | 230 ns, live |
+| A checkpoint's two sorts compare integer prefixes | 100 ns, live |
+| [Eight lanes](batch-hashing.md) with AVX2 | 6 to 8% of the state root and of the updates' digests |
+
+The first pass rejected a scrub by CRC because the CRC comes from a peer. A wrong one only makes the scrub hash the chunk. A peer can also choose the CRC of one damaged form, which the scrub then misses if the disk
+produces exactly that form. That costs a mirror's peers a rejected reply, and never a wrong answer. Durability rests on the authorities, so they still hash.
+
+The cache's gain is that of a small herd. Among 56 followers nearly every chunk is still lacked by one, so we expect the cache of a large herd to stay full.
+
+### What failed
+
+- **Evicting a chunk once three quarters of the followers have it.** Not built: a quarter of all requests come after that point, and each would cost a read and an encoding.
+- **Batching inputs until the mirror is live,** instead of only while it is far behind. The last 60 checkpoints, which are half of the herd's scenario, wake the sync task 2.5 times as often. But the simulated herd
+  whose processes wait for a core then missed its time, with 9.6 and 9.7 s, and with 9.3 s when only mirrors without jitter batched.
+- **Wrong guess:** that a live mirror wakes too often. A trace showed 190 waits for sockets per second, and 160 writes. Each costs about 100 us on the loaded machine, probably because it starts with cold caches.
+- **An uncapped herd whose source keeps its history on a disk** took 9.4 to 9.7 s for 12 million updates, with the status `peers` or `cpu`. A source reads by direct I/O for peers below 2.5 Gbit/s, so that run probably measured its disk.
+
+### Not built
+
+| Option | Estimated gain | Why not |
+|---|---|---|
+| Caching the chaining value in the middle of each leaf | a fifth of the state root, or 4% of a live mirror | A second kind of node in the tree, and 2.5 MB in each copy |
+| Feed updates as slices of their frame | 1.5% of a live mirror | The pool would have to count whole frames |
+| Delaying writes until a run of chunks is complete | 70 ns in a herd of eight | With 32 sources, a run's chunks arrive 60 ms apart |

@@ -38,3 +38,11 @@ single source. And rustls accepts padded records and session tickets, so an auth
 bytes that no lease or message limit counts, at the cost of its own bandwidth.
 
 This benchmark says nothing about a herd's time, which must be compared with the parent commit separately.
+
+## ring where aws-lc has no vector AES
+
+aws-lc 0.48 has AES-GCM for AVX-512 and for 128-bit registers, and ring 0.17 for AVX2 and for 128-bit registers. So a CPU with VAES but without AVX-512, such as Zen 3, now gets ring's
+implementation of the same cipher suite, through rustls. There, the source of a lone catch-up fell from 555 to 700 ns per update to 432 to 439, and the replica from 700 to 770 to 603 to 657. Those are different machines of one type,
+and no other change of [that pass](mirror-cpu.md#second-pass) touches the source's path.
+
+A record layer of our own was considered again, and not built. In a profile of that replica, rustls's three copies were 37 ns per update, of which one has to stay.
