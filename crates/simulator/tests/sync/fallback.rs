@@ -162,3 +162,21 @@ fn honest_sketch_that_fails_by_chance_is_no_incident() {
     assert!(has_failed);
     assert_eq!(cluster.get_counters(MIRROR).incidents, 0);
 }
+
+/// The largest sketch has 704 KiB, which a new connection to another zone needs many round trips for.
+#[test]
+fn junk_sketches_do_not_enlarge_those_of_the_next_parent() {
+    let mut cluster = start_with_edge_zone(5);
+    measure_longest_pause(&mut cluster, 9, false);
+    cluster.set_fault([ROOT], Fault::JunkSketches);
+    measure_longest_pause(&mut cluster, 5, false);
+    let parent = cluster.get_status(MIRROR).feed_parent.filter(|&id| id != ROOT).unwrap();
+    let initial_bytes = cluster.get_counters(parent).bytes_served;
+    let certified = cluster.chain.create_batch(5 * UPDATES_PER_BATCH);
+    let published = FeedBatch { updates: certified.updates[10..].to_vec(), ..certified.clone() };
+    cluster.run_checkpoint(&published, certified);
+    cluster.wait_until_current(MIRROR, 2 * CHECKPOINT_INTERVAL);
+    assert_eq!(cluster.get_counters(MIRROR).updates_recovered_by_sketch, 10);
+    let served_bytes = cluster.get_counters(parent).bytes_served - initial_bytes;
+    assert!(served_bytes < 64 << 10, "served {served_bytes} bytes");
+}

@@ -335,3 +335,26 @@ fn commitment_of_duplicates_does_not_delay_the_sketch_of_a_small_gap() {
     let counters = status.counters;
     assert_eq!((counters.refills_requested, counters.updates_recovered_by_sketch), (0, 10));
 }
+
+#[test]
+fn mirror_that_falls_behind_leaves_a_catch_up_to_other_sources() {
+    for is_stalled in [false, true] {
+        let mut cluster = Cluster::start_with_feed(19, 2);
+        cluster.stop_node(mirror(1));
+        cluster.run_load(400, 40);
+        for id in (0..4).map(authority) {
+            cluster.get_replica(id).uplink_bytes_per_second = 1_000_000;
+        }
+        if is_stalled {
+            cluster.stall_disk(MIRROR, 5 * SECOND);
+        }
+        cluster.run_load(4, 20);
+        let initial_bytes = cluster.get_counters(MIRROR).bytes_served;
+        cluster.start_node(mirror(1));
+        cluster.wait_until_current(mirror(1), 4 * SECOND);
+        let served_bytes = cluster.get_counters(MIRROR).bytes_served - initial_bytes;
+        let share = served_bytes as f64 / (400 * 40 * UPDATE_BYTES) as f64;
+        println!("served {share:.2}");
+        assert_eq!(share < 0.5, is_stalled, "served {share:.2} of the backlog");
+    }
+}

@@ -5,7 +5,9 @@ use std::{
     time::Duration,
 };
 
-use quorumsync_types::{CUT_INTERVAL, CommitmentDigest, Cut, CutEntry, FeedBatch, UpdateDigest};
+use quorumsync_types::{
+    CUT_INTERVAL, CommitmentDigest, Cut, CutEntry, FeedBatch, Stripe, UpdateDigest,
+};
 
 use super::{UpdateSet, update_set::HashedUpdate};
 use crate::{UpdatePadding, state::State, tuning::TUNING};
@@ -13,6 +15,7 @@ use crate::{UpdatePadding, state::State, tuning::TUNING};
 #[derive(Debug)]
 struct PooledBatch {
     updates: Vec<HashedUpdate>,
+    stripe: Stripe,
     byte_count: usize,
     received_at: Duration,
 }
@@ -60,8 +63,10 @@ impl FeedPool {
         let byte_count = self.update_padding.measure_batch(batch)
             + (updates.len() + 1) * size_of::<HashedUpdate>();
         self.byte_count += byte_count;
-        self.batches
-            .insert(batch.commitment, PooledBatch { updates, byte_count, received_at: now });
+        self.batches.insert(
+            batch.commitment,
+            PooledBatch { updates, stripe: batch.get_stripe(), byte_count, received_at: now },
+        );
         self.arrival_order.insert((now, batch.commitment));
         self.evict_batches(now);
     }
@@ -107,6 +112,14 @@ impl FeedPool {
             taken.extend(batch.updates.extract_if(.., |(digest, _)| digests.remove(digest)));
         }
         taken
+    }
+
+    /// Drops every batch of `stripe`.
+    pub(super) fn clear_stripe(&mut self, stripe: Stripe) {
+        let batches = self.batches.iter().filter(|(_, batch)| batch.stripe == stripe);
+        for commitment in Vec::from_iter(batches.map(|(&commitment, _)| commitment)) {
+            self.take_batch(commitment);
+        }
     }
 
     fn take_batch(&mut self, commitment: CommitmentDigest) -> Vec<HashedUpdate> {

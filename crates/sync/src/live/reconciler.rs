@@ -105,7 +105,7 @@ impl Reconciler {
         self.hidden_difference_count -= self.hidden_difference_count.div_ceil(8);
     }
 
-    /// Returns whether the caller must discard the feed that it holds: what a suspect parent leaves
+    /// Returns whether the caller must discard the first stripe: what a suspect parent leaves
     /// behind would only fail against other peers too.
     pub fn advance(
         &mut self,
@@ -117,6 +117,10 @@ impl Reconciler {
         let previous_parent = mem::replace(&mut self.feed_parent, feed_parent);
         let has_parent_changed = previous_parent != feed_parent;
         let discards_guesses = has_parent_changed && mem::take(&mut self.is_feed_suspect);
+        if discards_guesses {
+            // That parent's sketches may have raised it. The largest takes many round trips on a new connection.
+            self.hidden_difference_count = 0;
+        }
         for (&number, attempt) in self.attempts.iter_mut().filter(|_| !self.is_feed_suspect) {
             if attempt.find_hedge_time().is_some_and(|time| time <= now)
                 && let Some(peer) = choose_peer(state, (number, attempt), feed_parent, false)

@@ -241,7 +241,6 @@ impl Refills {
         events.counters.refills_requested += 1;
         events.changes.extend(late_peer.map(Event::Timeout));
         events.send_message(peer, SyncMessage::Request(request.to_data_request()));
-        events.counters.refills_requested += 1;
         self.requests.insert(peer, request);
     }
 }

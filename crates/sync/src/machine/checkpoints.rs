@@ -9,7 +9,7 @@ use super::SyncMachine;
 use crate::{
     Job, Payload, StoreReport, WriteReport,
     fetch::{Item, SnapshotDownload, WindowDemand},
-    live::{FeedPool, Resolution, Stage},
+    live::{Resolution, Stage},
     progress::is_recent,
     timers::{Timer, find_next_deadline},
     tuning::TUNING,
@@ -195,8 +195,7 @@ impl SyncMachine {
 
     fn advance_reconciliation(&mut self) {
         if self.reconciler.advance(&self.state, &mut self.events, self.feed.get_first_parent()) {
-            self.pool = FeedPool::new(&self.state);
-            self.feed.discard_first_stripe();
+            self.feed.discard_first_stripe(&mut self.pool);
         }
         while let Some(number) = self.reconciler.poll_failed_guess() {
             self.feed.record_failed_guess(number);

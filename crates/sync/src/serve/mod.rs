@@ -8,6 +8,7 @@ mod ingress;
 mod live_delay;
 mod request_history;
 mod scheduler;
+mod shedding;
 mod spare_uplink;
 mod window;
 

@@ -15,7 +15,8 @@ use quorumsync_types::{
 use rand_chacha::ChaCha8Rng;
 
 use super::{
-    FlowId, chunk_cache::ChunkCache, client::Client, corrections::PullQuota, window::UploadWindow,
+    FlowId, chunk_cache::ChunkCache, client::Client, corrections::PullQuota, shedding::LoadShedder,
+    window::UploadWindow,
 };
 use crate::{
     Action, ReplyTicket, SyncConfig,
@@ -52,8 +53,7 @@ pub(crate) struct UploadScheduler {
     min_rate_due_at: Duration,
     /// When the replies for which reads wait will have used up their exemption from the window.
     exempt_until: Duration,
-    /// Until then, see [`Self::is_shed`].
-    shedding_until: Duration,
+    shedder: LoadShedder,
 }
 
 impl UploadScheduler {
@@ -75,7 +75,7 @@ impl UploadScheduler {
             is_feed_congested: false,
             min_rate_due_at: Duration::ZERO,
             exempt_until: Duration::ZERO,
-            shedding_until: Duration::ZERO,
+            shedder: LoadShedder::default(),
         }
     }
 
@@ -133,19 +133,6 @@ impl UploadScheduler {
             client.history.record_cancellation();
         }
         send_busy(events, peer, request);
-    }
-
-    /// A mirror that falls behind for lack of CPU time serves neither floods nor other mirrors' catch-ups,
-    /// which have other sources. An authority may have none.
-    fn is_shed(&self, state: &State, peer: NodeId, request: &DataRequest) -> bool {
-        let is_old = |number: CheckpointNumber| {
-            number.0.saturating_add(TUNING.feed_horizon) < state.progress.stored.number.0
-        };
-        state.now() < self.shedding_until
-            && !peer.is_authority()
-            && (self.is_flooding(peer, state.now())
-                || matches!(request, DataRequest::SnapshotPart { .. })
-                || request.get_history_checkpoint().is_some_and(is_old))
     }
 
     /// Returns whether `request` bypasses the window because its sender's reads wait for it. A window
@@ -225,15 +212,14 @@ impl UploadScheduler {
     ) -> (Vec<(ReplyTicket, DataRequest)>, Option<Duration>) {
         let (now, mut started) = (state.clock.reading.monotonic, Vec::new());
         let mut deadline = self.window.advance(state, events, live_peers, self.feed_rate);
-        if !state.is_authority() && state.clock.is_starved() && state.progress.is_falling_behind() {
-            self.shedding_until = state.now() + TUNING.short_period;
-        }
+        self.shedder.review_delay(state);
         let mut run = None;
         while let Some((flow, request, is_paced)) = run
             .and_then(|run| self.continue_run(state, run))
             .or_else(|| self.dequeue_request(state, &mut deadline))
         {
-            if self.is_shed(state, flow.peer, &request) {
+            let is_flood = self.is_flooding(flow.peer, state.now());
+            if !flow.peer.is_authority() && self.shedder.is_shed(state, &request, is_flood) {
                 self.decline_request(events, flow.peer, request);
                 continue;
             }
@@ -532,15 +518,33 @@ mod tests {
     }
 
     #[test]
-    fn starved_mirror_that_falls_behind_declines_only_catch_ups_of_mirrors() {
-        for (is_starved, lag, expected_count) in [(false, 4, 3), (true, 1, 3), (true, 4, 2)] {
+    fn mirror_whose_reads_are_at_risk_declines_only_catch_ups_of_mirrors() {
+        let cases = [
+            (false, 0, 3, 3),
+            (false, 0, 4, 2),
+            (true, 0, 1, 3),
+            (true, 0, 3, 2),
+            (false, 200, 1, 3),
+            (false, 200, 2, 2),
+            (false, 250, 0, 2),
+            (true, 0, 90, 3),
+        ];
+        for (is_starved, delay_ms, lag, expected_count) in cases {
             let (mut state, mut events) = (create_state(&[]), Events::default());
             let number = CheckpointNumber(1000);
             state.progress.record_stored(CheckpointHeader { number, ..state.progress.stored });
-            state.progress.raise_target(CheckpointNumber(number.0 + lag));
             state.clock.reading.monotonic = Duration::from_secs(10);
-            state.clock.resumed_at = state.now() * u32::from(is_starved);
             let mut scheduler = UploadScheduler::new(&state.config, ChaCha8Rng::seed_from_u64(0));
+            scheduler.advance(&state, &mut events, Vec::new());
+            state.progress.raise_target(CheckpointNumber(number.0 + lag));
+            for latency in [Duration::ZERO].into_iter().chain([Duration::from_millis(delay_ms); 7])
+            {
+                let (id, now) = (MirrorId(1).into(), state.now());
+                state.peers.get_mut(id).unwrap().record_poll(now);
+                state.clock.reading.monotonic += latency;
+                state.peers.record_poll_reply(id, 1, now + latency);
+            }
+            state.clock.resumed_at = state.now() * u32::from(is_starved);
             let create_request =
                 |first| DataRequest::Window { first: CheckpointNumber(first), length: 1 };
             let peers: [NodeId; 3] =
@@ -554,7 +558,11 @@ mod tests {
                 );
             }
             let started = scheduler.advance(&state, &mut events, Vec::new()).0;
-            assert_eq!(started.len(), expected_count, "starved {is_starved}, lag {lag}");
+            assert_eq!(
+                started.len(),
+                expected_count,
+                "starved {is_starved}, delay {delay_ms} ms, lag {lag}"
+            );
             let is_declined = events.actions.iter().any(|action| {
                 matches!(action, Action::Send(peer, Message::Sync(SyncMessage::Busy(_))) if *peer == peers[0])
             });

@@ -63,7 +63,13 @@ impl Feed {
             + state.peers.estimate_link_delay();
         let parts = self.list_parts(state, pool, (manifest, verified_at));
         let refills = &self.refills;
-        let end_times = parts.iter().flat_map(|part| {
+        let may_arrive = |part: &&Part| {
+            let subscription = &self.subscriptions[part.stripe.index()];
+            subscription.is_expecting(manifest.header.number)
+                || (state.list_usable_peers())
+                    .any(|peer| Some(peer.id) != subscription.get_parent_id())
+        };
+        let end_times = parts.iter().filter(may_arrive).flat_map(|part| {
             let ends_at = match part.is_before_start {
                 true => verified_at + TUNING.timeout_margin,
                 false => part.lost_at.max(self.admitted_at) + offer_time,

@@ -234,7 +234,8 @@ impl Feed {
     }
 
     /// Drops the frames of the first stripe, whose parent has supplied wrong guesses.
-    pub fn discard_first_stripe(&mut self) {
+    pub fn discard_first_stripe(&mut self, pool: &mut FeedPool) {
+        pool.clear_stripe(Stripe::FIRST);
         self.log.clear_stripe(Stripe::FIRST);
     }
 
