@@ -13,7 +13,7 @@ use crate::Settings;
 
 /// Allows for a connection attempt and a handshake with a peer that is far away.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
-const RETRY_DELAY: Duration = Duration::from_millis(500);
+const RETRY_DELAY: Duration = Duration::from_millis(250);
 
 /// Adds the eras of the data directory at `path`, without a lock or a write, and without trusting
 /// it. Whoever opens the directory later reports why it is unusable.
@@ -24,7 +24,7 @@ pub fn load_stored_eras(path: &Path, eras: &EraTable) -> Result<(), StorageError
     directory.map_or(Ok(()), |directory| EraStore::read_eras(&directory, eras))
 }
 
-/// Asks every known address for later eras, until `is_sufficient` holds, all have answered, or the timeout ends.
+/// Asks every known address for later eras, until `is_sufficient` holds or the timeout ends.
 pub(crate) async fn fetch_missing_eras(
     settings: &Settings,
     key: &SecretKey,
@@ -36,13 +36,14 @@ pub(crate) async fn fetch_missing_eras(
     let addresses = listed.chain(&settings.authority_addresses).chain(static_peers);
     let failures = Mutex::new(BTreeMap::new());
     let fetch_from = async |address: &String| {
-        while let Err(PeerFailure { detail, .. }) =
-            fetch_eras(key, eras, settings.source_address, address).await
-        {
-            failures.lock().insert(address.clone(), detail);
+        loop {
+            match fetch_eras(key, eras, settings.source_address, address).await {
+                Ok(()) if is_sufficient() => return,
+                Ok(()) => failures.lock().remove(address),
+                Err(PeerFailure { detail, .. }) => failures.lock().insert(address.clone(), detail),
+            };
             sleep(RETRY_DELAY).await;
         }
-        failures.lock().remove(address);
     };
     let mut fetches = FuturesUnordered::from_iter(
         addresses.filter(|address| !address.is_empty()).map(fetch_from),
