@@ -85,10 +85,13 @@ It can, however, judge the refusal, and it can ask again.
 | Compare the silent mirror's `oldest_checkpoint` | A mirror with an archive reports the same as one without. |
 | The server reports progress on a request | A faulty one reports it too. |
 | **Repeat the request once, 250 ms after the first** | Chosen. It covers a dead pooled connection or one stuck request, for all three statuses. It doubles a slow read's work, once, since the refusing mirror is then demoted. |
-| **End the read at 700 ms on a credible refusal** | Chosen. An unverified read takes a mirror's word anyway. For a verified one, the client runs the checks behind the mirror's 400 itself; they now exist once, in the client crate. |
+| **End the read at 700 ms on a credible refusal** | Chosen. The client runs the checks behind the mirror's 400 itself; they now exist once, in the client crate. |
 
 With mocks, the first case now takes about 250 ms and the second 700 ms, from 15 s. What remains is a mirror that hangs on *every* such request while all others answer 410.
 No mirror can then serve the read, and its failure takes 15 s.
+
+At first an unverified read believed every 400, since it takes a mirror's word anyway. One mirror, even an honest one that lacks a new parameter, could then fail each read
+for which the others need over 700 ms, such as one from an archive. Such a read now runs the same checks. It lacks genesis, so a time or an ID before that is a second case of 15 s beside a hung mirror.
 
 A mirror that had answered `behind` was never asked again, so beside a hung one the read failed after 15 s, however soon the first caught up. It is now asked every 250 ms
 for as long as the read waits for another. A 429 is not repeated, since that would add load where there is too much.

@@ -442,3 +442,16 @@ async fn mirror_that_was_behind_is_asked_again_while_another_hangs() {
     let reply = client.get_balances(&ACCOUNTS, Consistency::Current).await.unwrap();
     assert_eq!(reply.context.checkpoint, LATEST);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn false_invalid_request_does_not_fail_an_unverified_read_of_a_slow_mirror() {
+    let answer_slowly = async || {
+        sleep(2 * MAX_LATENCY).await;
+        Json(create_balances_reply(&LEDGER, LATEST, read_unix_ms(), Consistency::Current))
+    };
+    let slow = start_mirror(Router::new().route("/v1/balances", post(answer_slowly))).await;
+    let urls = vec![start_refusing_mirror(ErrorCode::InvalidRequest, 0).await, slow.url().clone()];
+    let reply =
+        MirrorClient::new(urls).unwrap().get_balances(&ACCOUNTS, Consistency::Current).await;
+    assert_eq!(reply.unwrap().context.checkpoint, LATEST);
+}

@@ -23,8 +23,8 @@ use crate::{
 /// How long a read waits for a mirror that has reached another's unverified answer, before it accepts
 /// a `current` answer below that. All mirrors are asked by then.
 const CONTRADICTION_DELAY: Duration = Duration::from_millis(600);
-/// An unverified read takes a mirror's word, and so also its word that the request is invalid.
-const UNVERIFIED_CODES: &[ErrorCode] = &[ErrorCode::InvalidRequest];
+/// An unverified read lacks genesis, so its checks allow the earliest one.
+const UNKNOWN_GENESIS_MS: u64 = 0;
 const MAX_PARALLEL_BATCHES: usize = 8;
 
 /// A client of several mirrors of one ledger. Clones share their connections and their state.
@@ -74,9 +74,9 @@ impl MirrorClient {
     ) -> Result<BalancesReply, ClientError> {
         read_in_batches(accounts, consistency, |accounts, consistency| {
             let read = move |mirror, query| NodeClient::get_balances(mirror, accounts, query);
-            self.read_monotonically(consistency, false, UNVERIFIED_CODES, read, |reply| {
-                &reply.context
-            })
+            let codes =
+                list_credible_codes(consistency.validate(UNKNOWN_GENESIS_MS, read_unix_ms()));
+            self.read_monotonically(consistency, false, codes, read, |reply| &reply.context)
         })
         .await
     }
@@ -108,8 +108,8 @@ impl MirrorClient {
         consistency: Consistency,
     ) -> Result<UpdateReply, ClientError> {
         let read = |mirror, consistency| NodeClient::get_update(mirror, id, consistency);
-        self.read_monotonically(consistency, false, UNVERIFIED_CODES, read, |reply| &reply.context)
-            .await
+        let codes = list_credible_codes(consistency.validate(UNKNOWN_GENESIS_MS, read_unix_ms()));
+        self.read_monotonically(consistency, false, codes, read, |reply| &reply.context).await
     }
 
     /// See [`NodeClient::get_verified_update`].
@@ -136,7 +136,8 @@ impl MirrorClient {
         let read = |mirror, consistency| {
             NodeClient::get_history(mirror, account, query.with_consistency(consistency))
         };
-        let codes = &[ErrorCode::InvalidRequest, ErrorCode::NotFound];
+        // A 404 is this read's answer for an unknown account, and is believed like any other.
+        let codes = &[list_credible_codes(query.validate_limit()), &[ErrorCode::NotFound]].concat();
         self.read_monotonically(query.to_consistency()?, false, codes, read, |reply| &reply.context)
             .await
     }
@@ -245,7 +246,7 @@ impl MirrorClient {
     }
 }
 
-/// Returns the refusals that a verified read believes: a 400, if the client's own `validation` fails too.
+/// Returns the refusals that a read believes: a 400, if the client's own `validation` fails too.
 fn list_credible_codes<T>(validation: Result<T, ApiError>) -> &'static [ErrorCode] {
     if validation.is_err() { &[ErrorCode::InvalidRequest] } else { &[] }
 }
