@@ -17,3 +17,24 @@ impl TypedValueParser for NodeUrlParser {
             .map_err(|error| command.clone().error(ErrorKind::InvalidValue, error.message))
     }
 }
+
+/// Parses `[NAME=]URL`.
+#[derive(Clone)]
+pub struct NamedUrlParser;
+
+impl TypedValueParser for NamedUrlParser {
+    type Value = (Option<String>, Url);
+
+    fn parse_ref(
+        &self,
+        command: &Command,
+        argument: Option<&Arg>,
+        value: &OsStr,
+    ) -> Result<Self::Value, Error> {
+        let text = value.to_string_lossy();
+        // A token can hold `=` too.
+        let named = text.split_once('=').filter(|(name, _)| !name.contains([':', '@']));
+        let (name, url) = named.map_or((None, &*text), |(name, url)| (Some(name.to_owned()), url));
+        Ok((name, NodeUrlParser.parse_ref(command, argument, OsStr::new(url))?))
+    }
+}

@@ -11,7 +11,7 @@ use quorumsync_types::{AuthorityPhase, BehindCause, SyncStatus};
 use serde_json::json;
 
 use super::{fleet_summary::summarize_fleet, print_json, run_until_signal};
-use crate::node_url::NodeUrlParser;
+use crate::node_url::NamedUrlParser;
 
 /// A node that hangs must not hide the others.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
@@ -21,16 +21,16 @@ const COLUMNS: [&str; 9] =
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The nodes' URLs
+    /// The nodes' URLs. One that does not answer is listed by its NAME
     #[arg(
         env = "QUORUMSYNC_NODES",
         hide_env_values = true,
-        value_parser = NodeUrlParser,
-        value_name = "URL",
+        value_parser = NamedUrlParser,
+        value_name = "[NAME=]URL",
         value_delimiter = ',',
         required = true
     )]
-    nodes: Vec<Url>,
+    nodes: Vec<(Option<String>, Url)>,
     /// Refresh every second until Ctrl-C
     #[arg(long)]
     watch: bool,
@@ -39,13 +39,21 @@ pub struct Arguments {
     json: bool,
 }
 
+struct NamedNode {
+    client: NodeClient,
+    /// The user's, or else that of the first reply.
+    name: Option<String>,
+}
+
 impl Arguments {
     pub async fn run(self) -> Result<()> {
-        let nodes = NodeClient::from_urls(self.nodes)?;
+        let (names, urls): (Vec<_>, Vec<_>) = self.nodes.into_iter().unzip();
+        let nodes = NodeClient::from_urls(urls)?.into_iter().zip(names);
+        let mut nodes = Vec::from_iter(nodes.map(|(client, name)| NamedNode { client, name }));
         if self.watch {
-            return run_until_signal(watch_nodes(&nodes)).await;
+            return run_until_signal(watch_nodes(&mut nodes)).await;
         }
-        let replies = join_all(nodes.iter().map(fetch_status)).await;
+        let replies = join_all(nodes.iter_mut().map(fetch_status)).await;
         if self.json {
             let to_value = |reply: &Result<StatusReply>| match reply {
                 Ok(status) => json!(status),
@@ -61,10 +69,10 @@ impl Arguments {
     }
 }
 
-async fn watch_nodes(nodes: &[NodeClient]) -> Result<()> {
+async fn watch_nodes(nodes: &mut [NamedNode]) -> Result<()> {
     let mut terminal = Term::stdout();
     loop {
-        let mut lines = format_table(&join_all(nodes.iter().map(fetch_status)).await);
+        let mut lines = format_table(&join_all(nodes.iter_mut().map(fetch_status)).await);
         if let Some((row_count, _)) = terminal.size_checked() {
             lines.truncate(usize::from(row_count).saturating_sub(1));
             terminal.clear_screen()?;
@@ -74,10 +82,15 @@ async fn watch_nodes(nodes: &[NodeClient]) -> Result<()> {
     }
 }
 
-async fn fetch_status(node: &NodeClient) -> Result<StatusReply> {
+async fn fetch_status(NamedNode { client, name }: &mut NamedNode) -> Result<StatusReply> {
     let reply =
-        async { anyhow::Ok(tokio::time::timeout(STATUS_TIMEOUT, node.get_status()).await??) };
-    reply.await.with_context(|| node.url().to_string())
+        async { anyhow::Ok(tokio::time::timeout(STATUS_TIMEOUT, client.get_status()).await??) };
+    let status = reply.await.with_context(|| match name {
+        Some(name) => format!("{name} at {}", client.url()),
+        None => client.url().to_string(),
+    })?;
+    name.get_or_insert_with(|| status.node.to_string());
+    Ok(status)
 }
 
 /// Lists the nodes that need attention first, since a fleet does not fit on one screen.

@@ -361,11 +361,13 @@ async fn authorities_move_and_rotate_their_keys_in_place() {
     let checkpoint = operator.save_transfer(0).await.checkpoint;
     operator.read_current(MIRROR, checkpoint).await;
     let urls = [0, 1, 2, 3].map(|index| operator.processes.urls[&to_node(index)].to_string());
-    let output = create_command(&format!("status {}", urls.join(" "))).output().unwrap();
+    let arguments = format!("status {} paris-3={}", urls[..3].join(" "), urls[3]);
+    let output = create_command(&arguments).output().unwrap();
     let output = String::from_utf8(output.stdout).unwrap();
     for expected in [
         "era 2: members 4, standbys 0, quorum 3, ready ",
         "members without a reply: authority-3\n",
+        &format!("\nparis-3 at {}: ", urls[3]),
         "/3 members and 0/0 mirrors ready\n",
         concat!("versions: ", env!("CARGO_PKG_VERSION"), " (3)\n"),
     ] {
