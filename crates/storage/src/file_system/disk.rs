@@ -142,6 +142,10 @@ impl FileSystem for DiskFileSystem {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
             result => result?,
         };
+        #[cfg(all(target_os = "linux", target_pointer_width = "64"))]
+        if super::listing::visit_in_parallel(&self.root.join(path), visit)? {
+            return Ok(());
+        }
         for entry in entries {
             let entry = entry?;
             if !entry.file_type()?.is_dir()

@@ -3,6 +3,8 @@
 mod aligned;
 mod disk;
 mod identity;
+#[cfg(all(target_os = "linux", target_pointer_width = "64"))]
+mod listing;
 mod memory;
 mod read_only;
 mod timed;

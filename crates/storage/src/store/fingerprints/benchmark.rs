@@ -26,7 +26,15 @@ fn create_files<F: HistoryFile>(
     for file in keys.clone().filter_map(&find_file) {
         fs::File::create(root.join(F::DIRECTORY).join(file.format_name())).unwrap();
     }
-    let mut fingerprints = fingerprints.lock();
+    cover_files(directory, &mut fingerprints.lock(), (log, keys), find_file);
+}
+
+fn cover_files<F: HistoryFile>(
+    directory: &DataDirectory,
+    fingerprints: &mut Fingerprints,
+    (log, keys): (Log, Range<u64>),
+    find_file: impl Fn(u64) -> Option<F>,
+) {
     while fingerprints.find_incomplete(log, keys.clone()).is_some() {
         let (range, list_files) =
             ((log, keys.clone(), CheckpointNumber::GENESIS), |keys: Range<u64>| {
@@ -91,6 +99,13 @@ fn measure_start_with_a_year_of_files() {
         writer.is_history_complete()
     };
     assert!((0..3).all(|_| measure_start()));
-    fs::remove_file(root.join("chunks/000001234567.chunks")).unwrap();
+    let path = root.join("chunks/000001234567.chunks");
+    fs::remove_file(&path).unwrap();
     assert!(!measure_start(), "the start missed a gap");
+
+    // The next run finds a complete store.
+    fs::File::create(path).unwrap();
+    let (mut files, log) =
+        (inspect_store(&directory).unwrap(), (Log::Chunks, 0..CHUNK_SEGMENT_COUNT));
+    cover_files(&directory, &mut files.fingerprints, log, |key| Some(Segment::<true>(key)));
 }
