@@ -172,6 +172,47 @@ The four mirrors sent 50 Mbit/s each and shared the uplinks of two survivors. Th
 The simulator's miss has other causes. It charges 53 ns per account for a start and again for storing the snapshot, where this run took 14 and 41, and its link is idle for 5 s of the second because the store's queue is full.
 Not built: a start that loads no state before it knows whether it skips, and a queue that grows by the snapshot's size. The copy now uses eight threads; its gain was not measured alone.
 
+### The same skip, measured again
+
+The newer scheduler took 14.4 s before any change, on a busy machine, against a target of 14.0 s. Its phases, for the median mirror:
+
+| Phase | s | Link |
+|---|---|---|
+| The start | 1.9 | idle |
+| The snapshot, verified as it arrives | 6.7 | full |
+| Copying, hashing and writing it | 2.0 | idle after 48 MiB, when the store's queue was full |
+| The second copy of the state, and the log | 2.8 | mostly full |
+
+Genesis keys cost nothing, since a mirror holds none at this size. I expected storing to be the main loss. But in two of three runs on a quiet machine the snapshot took 9.4 s, with 460 Mbit/s for 5 s.
+A snapshot that is less than 80 checkpoints old puts the mirror in the mode `Recovering`, which does not shard imports from seeds until it has a deficit. That rule keeps
+gaps out of the oldest chunks, which means nothing for the parts of a snapshot. It is the likely cause of the 26 s too.
+
+| Slowest mirror, s | Before | Queue as large as the snapshot | Also sharded |
+|---|---|---|---|
+| `skip.toml`, quiet machine | | 16.5, 13.7, 13.5 | not run |
+| `skip.toml`, load average 150 to 260 | 14.4 | | 13.2, 11.5, 12.3 |
+| Simulated: 8 mirrors beside 2, 10 million accounts, a snapshot 8 s old | 7.1 | | 2.6 |
+| Simulated: 12 beside 2, 20 million | 6.5 | | 4.4 |
+| Simulated: 8 mirrors, 100 million, sources in other zones | 45.0 | | 40.4 |
+
+The last column also has other changes of the scheduler from the same hour. In the last row the snapshot is old, so only the queue applies. The run of 16.5 s was the first on a new virtual machine,
+where storing to a memory file system took 5.7 s instead of 0.5 to 0.8; a disk of 140 MB/s would do the same. Not built: writing each part as it arrives, which would hide any disk
+that is as fast as the link, but needs a partial file with its own recovery. The simulator's 53 ns per account were left alone, since every seeded test depends on them.
+
+At two reads a second, the simulated herd of 30 showed a slowest mirror of 6.1 to 9.5 s over five seeds. The trace had every lag at 1 after 6 s: a mirror counts as current only at its next read. At ten reads a second it is 5.7 to 5.8 s.
+
+## An operator's walk through the docs
+
+On a test network of four authorities that prune, at 1,000 updates/s for the first eight minutes, these all ended with every archive verifying to the same digest: a detached, a full, an emptied and a hung archive, altered and
+truncated segments, a damaged marker, and a replacement that adopted a mirror's archive with other segment boundaries. Three runs of 330 s with random power losses, wiped and restored disks, and wiped, detached and truncated archives
+each ended with an emptied mirror fetching all history from the archives. In one, a pruned segment that was truncated 70 s before the end was still unreported: only the scrub's reads find that.
+
+| Found | Change |
+|---|---|
+| By reading: a replacement reported its gap only after its first segment, up to 1,024 checkpoints later, and may vote before that. | The gap follows the store's base at each step. |
+| `archive.lag_ms` was null while the marker was unreadable, which silences its alert. | The last known timestamp is kept. |
+| Nothing said how to recover from a damaged marker, or that a waiting replacement reports checkpoint 0. | The docs do. |
+
 ## Wrong data during a refill
 
 `authorities/tests.rs` alters chunks, outcomes, manifests and certificates in seven ways, and found no bug. A refill keeps no evidence against the sender.
