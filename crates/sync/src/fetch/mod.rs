@@ -193,6 +193,14 @@ impl Fetcher {
                 .any(|(id, request)| id.1 == peer && self.requests.is_link_bound(id, request, now))
     }
 
+    /// Takes the depth of the uplink as a lower bound for that of the downlink. A herd shares its uplinks by
+    /// open requests, so a member that starts at a low rate would otherwise never measure a higher one.
+    pub fn record_upload_depth(&mut self, state: &State, byte_count: u64) {
+        if self.is_bulk_herd_member(state) {
+            self.requests.raise_peak_depth(byte_count as f64, state.now());
+        }
+    }
+
     pub fn arrivals_mut(&mut self) -> &mut Arrivals {
         &mut self.requests.arrivals
     }

@@ -195,6 +195,10 @@ impl RequestTable {
         8 * self.link.get_in_flight_bytes() < self.compute_link_limit()
     }
 
+    pub fn raise_peak_depth(&mut self, byte_count: f64, now: Duration) {
+        self.peak_depth.get_or_insert(Meter::new(TUNING.long_period)).raise_sum(byte_count, now);
+    }
+
     /// Returns the bytes by which the link's depth is below its peak.
     pub fn measure_shortfall(&self, now: Duration) -> u64 {
         let peak_depth = self.peak_depth.map_or(0.0, |peak| peak.get_sum(now));
@@ -378,7 +382,7 @@ impl RequestTable {
                 TUNING.queue_time.div_duration_f64(latency.max(TUNING.live_delay_target / 2));
             let depth = (request.item.estimate_bytes() as f64 * reply_count)
                 .max(self.link.compute_depth(TUNING.queue_time) as f64);
-            self.peak_depth.get_or_insert(Meter::new(TUNING.long_period)).raise_sum(depth, now);
+            self.raise_peak_depth(depth, now);
         }
         let is_measurable = request.sent_at >= state.clock.resumed_at;
         if is_measurable && is_useful {

@@ -324,6 +324,7 @@ impl SyncMachine {
             let Progress { mode, stored, .. } = &state.progress;
             let jitter = state.estimate_jitter();
             tracing::trace!(node = %state.node_id(), ?now, ?mode, ?jitter, stored = %stored.number, "{}", self.fetcher.describe_pipelines(state));
+            self.fetcher.record_upload_depth(state, self.uploads.measure_depth());
             self.evidence.handle_tick(events, now);
             self.late_claims.handle_tick(events);
             self.era_exchange.handle_tick(state, events);

@@ -197,6 +197,11 @@ impl UploadScheduler {
         self.window.count_in_flight() > min_bytes && !is_closed
     }
 
+    /// See [`UploadWindow::measure_depth`].
+    pub fn measure_depth(&self) -> u64 {
+        self.window.measure_depth()
+    }
+
     pub fn start_quota_period(&mut self) {
         self.clients.values_mut().for_each(Client::renew_quota);
         self.window.live_delay.forget_base_latency();

@@ -216,6 +216,11 @@ impl UploadWindow {
         true
     }
 
+    /// Returns the bytes that the uplink has recently delivered in `queue_time` and two round trips.
+    pub fn measure_depth(&self) -> u64 {
+        self.estimator.compute_depth(TUNING.queue_time)
+    }
+
     pub fn count_in_flight(&self) -> u64 {
         self.reserved_bytes + self.estimator.get_in_flight_bytes()
     }
