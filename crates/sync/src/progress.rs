@@ -133,14 +133,15 @@ impl Progress {
     }
 
     /// Starts the feed of a herd's member once it lacks few chunks, if the reorder window has room for it.
-    /// A herd fetches in random order, so its lag falls only at the very end.
+    /// A herd fetches in random order, so its lag falls only at the very end. Its members search for parents
+    /// all at once, which takes longer than a lone mirror's search.
     pub fn record_missing_chunks(&mut self, missing_count: u64) {
         let lag = self.target.0 - self.get_base().number.0;
         if self.mode == Mode::CatchingUp
             && self.snapshot.is_none()
             && is_recent(self.verified.number, self.target)
             && missing_count * self.compute_mean_chunk_bytes()
-                <= self.estimate_bytes(compute_subscription_lag())
+                <= self.estimate_bytes(compute_subscription_lag() * 3 / 2)
             && self.estimate_bytes(lag) <= TUNING.reorder_window_bytes * 3 / 4
             && lag <= TUNING.derive_reorder_window_length() as u64 / 8
         {
