@@ -77,3 +77,43 @@ A fast link that is idle now waits at most 500 ms for the feed, 150 ms for a chu
 | **the same, once the link has been idle for 150 ms** (kept) | 13.05 | 13.33 | 13.92 | 14.9 | 10 | 1.1% |
 
 Without that last condition, a mirror with a slow disk downloaded 8.9% twice: it requests in bursts, and hedged the end of each.
+
+## Members that start at a low rate
+
+The next trace showed a member at 550 Mbit/s for six seconds, with 30 MB in flight where the others had 55 to 68. Busy uplinks are shared by open requests, and a pipeline is sized by its own rate, so a low rate sustains itself.
+The boost corrects that only below an earlier peak, and this member had none. A downlink is rarely slower than its uplink, so the measured depth of the uplink now counts as a peak too.
+
+| means: half, 90%, last | before | after |
+|---|---|---|
+| 70, `zone`, two seeds | 16.10, 16.40, 16.70 | 16.15, 16.25, 16.35 |
+| 70, `busy-hosts` | 16.75, 17.15, 17.90 | 16.70, 16.90, 17.60 |
+| 70, `mixed-links` | 15.65, 33.60, 35.70 | 15.60, 33.45, 34.95 |
+| the zone outage above, eight seeds, with a later feed | 13.06, 13.26, 13.46 | 12.91, 13.07, 13.20 |
+
+The rule holds only for deep pipelines, so not at the 100 Mbit/s of the run with [2,000 mirrors](two-thousand-mirrors.md). Its slowest members ran at 25 to 60% of their links for several seconds. In a simulated herd of 80 at that scale,
+the two slowest first ran short of manifests, which weigh ten times as much there, and then stayed at two thirds of their links with full pipelines. That remains.
+
+## When a herd subscribes
+
+`herd_meets_every_target_while_every_process_waits_for_a_core` failed or passed with each of these changes. One reason is that a simulated mirror counts as current only at its next read. The other is in the product: when the bulk download ended, the stripes had
+no parents yet, and the herd imported the newest checkpoints as chunks, in sharded steps, for 1.3 s. A herd now subscribes when 90 checkpoints' worth of chunks is missing, instead of 60.
+
+| | at 60 | at 90 | at 120 |
+|---|---|---|---|
+| that test's case: seeds of ten that miss the time target | 9 (7 before the previous section) | 3 | |
+| 40 mirrors across 200 ms, four seeds: half, last; relapses | 10.80, 11.45; 5 | 10.68, 11.12; 1 | |
+| 70, `zone`, two seeds | 16.10, 16.70; 8 | 16.25, 16.80; 4 | 16.20, 16.80; 2 |
+
+So it costs about 0.1 s on idle hosts. Real hosts are busy. Shorter steps between importers at the end gained nothing, and doubled the relapses.
+
+## Machines that lose half of their cores
+
+We suspected the scheduler: that waits for a core look like a slow link, and shrink the pipeline. The evidence is against that.
+
+- The two last machines of the [herd of 300](herd-on-separate-machines.md) ran 0.8 cores in all, under `iperf3` (0.6 to 0.85) as under the mirror (0.8). The mirror's rate followed that CPU time from second to second.
+  One of them used 0.47 cores before its mirror started, for the tunnel and the harness.
+- Their rates did not rise once the herd was current and their sources were idle, so neither the weights nor busy uplinks were their limit.
+- A real process with 12% of three cores, taken away in bursts, kept 66 to 85 MB of pipeline, let no request be overdue at any sampled tick, and had all of its chunks after about 5 s, like the rest of its herd of six.
+  It became current after 13.7 s against 5.7, because it then had to execute and commit. No function of the scheduler reached 0.3% of its profile; first touches of memory took 42%, on a tmpfs of an overloaded machine.
+
+So fewer sources or longer requests were not built. Only less CPU time per update, or fewer packets through the tunnel, can shorten that tail.
