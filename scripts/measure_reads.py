@@ -106,6 +106,11 @@ def time_routes(mirror: Mirror, account_count: int, last: int, saved_ids: list[s
         time_route(mirror, name, create_request)
 
 
+def read_child_cpu_seconds() -> float:
+    times = os.times()
+    return times.children_user + times.children_system
+
+
 def time_commands(binary: str, url: str, account_count: int, last: int, saved_id: str) -> None:
     expired_id = f"{int(time.time() * 1e3) - 2000}-1-1"
     commands = {
@@ -124,9 +129,11 @@ def time_commands(binary: str, url: str, account_count: int, last: int, saved_id
     environment = os.environ | {"QUORUMSYNC_GENESIS": "genesis.json", "QUORUMSYNC_MIRROR": url}
     for name, command in commands.items():
         with Path(name if name.endswith(".jsonl") else os.devnull).open("wb") as output:
-            start_time = time.monotonic()
+            start_time, start_cpu_s = time.monotonic(), read_child_cpu_seconds()
             subprocess.run([binary, *command.split()], env=environment, stdout=output, check=True)
-            print(f"{name}: {time.monotonic() - start_time:.2f} s")
+            elapsed_s = time.monotonic() - start_time
+        core_count = (read_child_cpu_seconds() - start_cpu_s) / elapsed_s
+        print(f"{name}: {elapsed_s:.2f} s, {core_count:.0f} cores")
 
 
 def measure_bounded_rate(url: str) -> None:
