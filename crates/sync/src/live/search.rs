@@ -153,6 +153,9 @@ impl ParentSearch {
                 + 2 * u32::from(tier == Tier::Full)
                 + u32::from(has_gap)
                 + u32::from(position.end.next() < state.progress.stored.number);
+            // A replay gains by its parent's spare uplink, which matters more than depth.
+            let is_replay = state.progress.is_lagging() && request.after.is_some();
+            let is_busy = is_replay && total_load > FULL_LOAD + LOAD_TOLERANCE;
             // A connection between zones may be too slow for a feed, so timeouts of chunks count less.
             let order = (
                 rank,
@@ -160,6 +163,7 @@ impl ParentSearch {
                 tier > Tier::Remote,
                 !peer.is_in_zone,
                 peer.count_failures(now),
+                is_busy,
                 tier,
             );
             Some(((order, position.depth, total_load, self.rng.random::<u32>()), peer.id, max_load))

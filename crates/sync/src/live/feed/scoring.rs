@@ -32,7 +32,9 @@ impl Feed {
         // If most of the feed is late, any other parent would be too.
         let is_delay_judged =
             due_at < verified_at + TUNING.stripe_deadline && !self.burst.is_overloaded(state);
-        for subscription in &mut self.subscriptions {
+        let are_throttled =
+            Vec::from_iter(self.subscriptions.iter().map(|it| self.is_throttled(state, it)));
+        for (subscription, is_throttled) in self.subscriptions.iter_mut().zip(are_throttled) {
             let (stripe, is_starting) = (subscription.stripe, subscription.is_starting(state));
             let late_at = due_at + TUNING.stripe_deadline + subscription.estimate_path_time(state);
             let is_refilled = self.refills.has_delivered(manifest, stripe);
@@ -52,7 +54,7 @@ impl Feed {
                 Verdict::Timely
             } else if has_large_gap && supply.is_short() || parent.position.depth == u8::MAX {
                 Verdict::Wrong
-            } else if is_refilled || is_push_late || is_late && is_delay_judged {
+            } else if is_refilled || is_push_late || is_throttled || is_late && is_delay_judged {
                 Verdict::Late
             } else {
                 Verdict::Timely
@@ -60,6 +62,20 @@ impl Feed {
             parent.score.record_checkpoint(state, (manifest, supply), verdict);
         }
         self.refills.close_checkpoint(events, number, now);
+    }
+
+    /// Tells whether a replay trails another stripe's because it shares its connection. A full uplink is divided by
+    /// connection, so two stripes from one parent may together get less than they grow by.
+    fn is_throttled(&self, state: &State, subscription: &Subscription) -> bool {
+        let Some(parent) = &subscription.parent else { return false };
+        let mut parents = self.subscriptions.iter().filter_map(|other| other.parent.as_ref());
+        state.progress.is_lagging()
+            && parents.clone().filter(|other| other.id == parent.id).count() > 1
+            && parents.any(|other| {
+                other.id != parent.id
+                    && other.position.end.min(state.progress.target).0
+                        > parent.position.end.0.saturating_add(TUNING.derive_feed_window())
+            })
     }
 
     /// Tells whether chunks would complete checkpoint `number` sooner than a sketch. That is so while the
