@@ -117,3 +117,16 @@ We suspected the scheduler: that waits for a core look like a slow link, and shr
   It became current after 13.7 s against 5.7, because it then had to execute and commit. No function of the scheduler reached 0.3% of its profile; first touches of memory took 42%, on a tmpfs of an overloaded machine.
 
 So fewer sources or longer requests were not built. Only less CPU time per update, or fewer packets through the tunnel, can shorten that tail.
+
+## 600 simulated mirrors
+
+`bench herd --cases zone` with 300 returning mirrors, one seed each. Large chunks simulate faster and trade worse, and reads at 2/s add up to 2 s to the slowest time.
+
+| arguments | build | half | last | across zones |
+|---|---|---|---|---|
+| `--outage-s 300 --chunk-kib 512`; floor 26.8 s | only the rule for imports | 30.5 | 32.8 | 4.4% |
+| `--outage-s 120 --chunk-kib 1280`; floor 10.7 s | 562d5078, before the simplification | 13.6 | 15.8 | 4.8% |
+| the same | all changes of this entry | 13 to 14: 171 were current at 14 s, against 278 | 17 to 18 | the run was stopped before its totals |
+
+**So at this size the simulator shows no gain, and a longer tail:** 11 mirrors were behind at 15 s, against one. Both builds had the same median lag at 13 s, but 14% of the next second's bytes arrived twice, against 6%.
+The simplification and the new feed also lie between these builds. The smaller herds above did not show this tail.
