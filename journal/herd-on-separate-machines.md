@@ -177,3 +177,8 @@ The herd of 100 on the tree had 100%, so the stripes at this size are a suspect.
 | the start | 2.5 s: 4, 316, 590, 711, 824 and 896 Mbit/s in the first six seconds | Find what limits the first imports. |
 | the plateau | 2.3 s, at 950 to 955 Mbit/s | The herd's uplinks are as full as its downlinks. |
 | the end | 1.4 s: 507 and 122 Mbit/s in the last two seconds | It did not shrink. |
+
+## Full size, at eeee5dad
+
+**The question.** Since that run the scheduler was simplified, the feed rewritten, a mirror's CPU time cut by a quarter, and slow members are no longer starved by their sources. Is the slowest of 300 now within 60 s, and do the survivors keep up?
+Herds of 100 have too few slow machines to tell. The machines and the method are those of the run above.
