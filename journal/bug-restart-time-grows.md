@@ -33,4 +33,18 @@ times and `index/` four times, and sorted the names as strings; it now lists eac
 With 8.1 million files on ext4, a start took 7.7 to 9.6 s at a load average of 170 to 190. Overlapping the listings with the `stat` calls gave 7.9 to 8.9 s at 300, so its gain is unknown. Listing `chunks/` alone takes
 3.1 s on one thread, and building the list of runs 0.9 s. A quiet machine and a cold cache were not timed. Subdirectories would let the listing use all cores, but change the stored layout.
 
+### The 8 s were the benchmark's allocator
+
+A release build on a quiet 32-core machine still took 5.8 to 9.2 s, and no less on 32 cores than on 8. I took that for the listing of `chunks/` on one thread, and parallelized it: positions in an indexed ext4
+directory are hashes, so 16 threads can each seek to a range. That changed nothing. A profile on a quiet machine then showed the threads waiting for a lock in glibc's `realloc`. The test binary uses that allocator, and a node uses jemalloc.
+A profile on a busy machine had hidden it, since too few threads ran at once.
+
+| Seconds until the store is open and complete, or has found a deleted file | Listing on one thread | On 16 |
+|---|---|---|
+| glibc | 5.4 to 5.9 | 5.5 to 7.1 |
+| jemalloc 5.3 with a node's options, by `LD_PRELOAD` and `MALLOC_CONF` | 2.3 to 3.0 | 1.5 to 1.7, and 2.1 to 2.7 |
+
+Each range is four starts (eight for glibc on 16) on an ext4 image in memory with a warm cache. Only the 1.5 to 1.7 s had the machine nearly to itself, so the parallel listing gains between 0.2 and 1 s, and the target is met without it.
+A start takes about 29 s of CPU time. The largest part is the kernel's lookup of names, whose hash table had only a million buckets here. One start with a cold cache, on a real disk with glibc and one listing thread, took 15.5 s.
+
 **The price.** A start used to find a seal that the device had damaged. That is now left to the scrub, like all other bit rot.
