@@ -32,3 +32,18 @@ The herd simulator ran cases of the same shapes, without the attackers of `commi
 | `commitment-replay` | 30 | The slowest mirror needs 11.4 to 14.9 s, against 11.6 to 13.9 s at `c4975ef`. Two reads a second add to that spread. |
 | the returning mirror of `reconciliation-blowup` | 6 | 4.2 to 4.5 s, against 4.2 to 4.3 s at `c4975ef` and a limit of 7 s |
 | `herd/faulty-sources` | 12 of each fault | Against honest sources, silent ones cost at most 2%, wrong bytes 8%, and dripping 29%. Two dripping seeds exceed 10%. None fails a read late enough for the factor of 3.37. |
+
+## Reruns of version 0.2.0
+
+Five scenarios ran once each in a release build of eeee5dad, under `taskset` on a nearly idle 32-core machine. Each met every expectation. `herd/faulty-sources` and `herd/adaptive` were not rerun.
+
+| scenario | cores | result | limit |
+|---|---|---|---|
+| `commitment-replay` | 6 | catch-up took 1.013 and 1.019 times as long as with silent attackers | 1.05 |
+| `reconciliation-blowup` | 8 | current after 3.0 s; pauses of 0.50 and 0.39 s | 7 s; 1 s |
+| `overload/pause-all` | 8 | 1.5 x floor + 0.5 s, with 1.9% duplicates | + 3 s; 5% |
+| `overload/load-burst` | 4 | 1.5 x floor - 1.9 s, with 4.7% duplicates | + 3 s; 5% |
+| `overload/herd-short-of-cpu` | 4 | current after 13.3 s; the worst survivor answered 91% | 45 s; 50% |
+
+The simulator's sweep went the other way. Of seeds 0 to 199 and 1000 to 1199, 151 miss a target, against 112 before the scheduler was simplified: 132 for duplicates (85 before) and 50 for time (43).
+Seeds 115, 117, 1001, 1024, 1091 and 1186 end with mirrors behind, where only the last did. Their links carry 1.45 to 1.75 times the ledger's rate. None of this is traced.

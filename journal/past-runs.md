@@ -1,7 +1,7 @@
 # Past runs
 
 Results that [docs/performance.md](../docs/performance.md) has replaced or leaves out. Each describes the commit that it names.
-All but the last section predate version 0.2.0.
+They predate version 0.2.0 unless a heading says otherwise.
 
 ## Freshness and throughput
 
@@ -461,3 +461,7 @@ They predate the staggering of the authorities' batches, which took 20 ms off a 
 | With a nonce; the targets are 150 and 300 ms | 126 to 143 ms | 226 ms |
 | Without, by direct probes | 76 ms | |
 | Without, through relays | 126 ms | |
+
+## Simulator seeds
+
+Before version 0.2.0, 10,000 seeds of `simulate` passed, in four batches of 2,500 on eight-core virtual machines. Each batch took 91 to 115 s with a development build.

@@ -144,3 +144,8 @@ Garbage cannot be proved, so nobody is banned, and every retry wastes the receiv
 
 `bench reconcile` once forced a digest list by answering a request for a sketch with one. Since a mirror may ask several peers in turn, it accepts only the kind of summary that it requested.
 So that variant timed a timeout and then chunks, and was removed. Commit c8a83d6 has it, and [past-runs.md](past-runs.md#reconciliation) its figures.
+
+## A wait for refills that nobody could give
+
+At fef7fb80, `bench reconcile` took 239 to 290 ms for 1,000 to 15,500 lost updates, where chunks alone took 75. By reading, the mirror waited 200 ms for other peers to refill the gap, although it had none.
+At eeee5dad, after the changes for fast idle links and on another machine, the same gaps took 34 to 78 ms, against 72 for chunks.
