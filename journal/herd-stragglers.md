@@ -130,3 +130,11 @@ So fewer sources or longer requests were not built. Only less CPU time per updat
 
 **So at this size the simulator shows no gain, and a longer tail:** 11 mirrors were behind at 15 s, against one. Both builds had the same median lag at 13 s, but 14% of the next second's bytes arrived twice, against 6%.
 The simplification and the new feed also lie between these builds. The smaller herds above did not show this tail.
+
+A trace of the first 11 s at eeee5dad shows late starters again. The worst one had 5 MB in flight when the others filled their links, met latencies near a second, and took until the ninth second to reach its link's rate; it uploaded too little for that to help.
+Another stayed at two thirds of its link with 45 MB in flight. A least pipeline for members that trail their peers is the next thing to try.
+
+## A member with a fifth of three cores
+
+At eeee5dad, in a herd of eight real processes on 1 Gbit/s links, the member under a real-time loop took 16.7 s and the median 14.8 s. That is **1.13**, against a target of 1.1, and 1.11 and 1.25 [before](mirror-cpu.md).
+It is one run, on a machine that other work overloaded.
