@@ -79,6 +79,11 @@ Imports were the limit: the bulk transfer lost 4.7 and 6.7 s. The six authoritie
 
 Declining catch-ups did not save the starved survivors. The median one answered every read, but five on hosts that stole 0.3 to 0.4 of their two cores answered 20 to 36%, and two of those still uploaded 270 and 430 Mbit/s.
 
+### The whole outage, at eeee5dad
+
+**The questions.** A mirror now stops waiting for slow peers while its link is idle, and a survivor sheds uploads as soon as its reads are at risk. Does the outage of 600 s, which failed outright at first, meet its targets?
+And does the distant herd? The same 192 machines run one after the other.
+
 ## A herd at the peak, across a change of the committee
 
 `scenarios/scale/peak-herd-189.toml` ran on the [machines of the peak](peak-on-separate-machines.md) and 84 more, with that entry's paced build. 100 mirrors on four cores return after 180 s.
