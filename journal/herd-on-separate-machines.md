@@ -120,7 +120,7 @@ And are the last mirrors at the limit of their machines? The product's number is
 To find a slow machine's limit, each of the herd's machines also receives from four others with `iperf3`, before and after the return, while its stolen time is sampled.
 
 The method is the one above, with 150 machines of survivors, 300 for the herd, and ten libtorrent seeds for 290 downloaders. No promise was violated in 1,611,731 answers, and the seven authorities that sent wrong bytes were proven faulty.
-**The limit** is again 53.6 s in whole updates, and 46.7 s with the encoding. [herd-of-300.csv](herd-of-300.csv) has every machine's time, and `scripts/plot_herd.py` draws it.
+**The limit** is again 53.6 s in whole updates, and 46.7 s with the encoding. [herd-of-300-at-47f3b487.csv](herd-of-300-at-47f3b487.csv) has every machine's time, and `scripts/plot_herd.py` draws it.
 
 | seconds after the restart | half | 90% | last | long tail |
 |---|---|---|---|---|
@@ -182,3 +182,39 @@ The herd of 100 on the tree had 100%, so the stripes at this size are a suspect.
 
 **The question.** Since that run the scheduler was simplified, the feed rewritten, a mirror's CPU time cut by a quarter, and slow members are no longer starved by their sources. Is the slowest of 300 now within 60 s, and do the survivors keep up?
 Herds of 100 have too few slow machines to tell. The machines and the method are those of the run above.
+
+**Every expectation of the scenario held.** No promise was violated in 1,616,228 answers, and the seven authorities that sent wrong bytes were proven faulty. [herd-of-300.csv](herd-of-300.csv) has every machine's time.
+
+| seconds after the restart | half | 90% | last | long tail |
+|---|---|---|---|---|
+| first update received | 1.0 | 1.5 | 1.6 | 0.2 |
+| 99% of the bytes | 49.6 | 49.9 | 50.7 | 0.7 |
+| **stays `current`** | **50.6** | **50.7** | **51.1** | 0.3 |
+| libtorrent, first and second run | 54.4, 54.1 | 60.6, 60.7 | 83.8, 86.6 | 23, 26 |
+| target | 53 | 56 | 60 | |
+
+**These hosts were much quieter than those of the run above.** They stole 0.03 cores on average instead of 0.22, and hardly ever over 0.4 for a second, where the two stragglers had lost 1.5. libtorrent gained 13 s at the median from that alone.
+So the run does not show that the tail on such machines is gone, and we expect that it is not: [a starved process](herd-stragglers.md) still finishes late. Nor can the median's 2.4 s be divided between the code and the machines.
+What compares within the run is the lead over libtorrent, whose hosts stole 0.02 to 0.03 cores: 3.5 s at the median, 9.9 s at 90% and 33 s for the last.
+
+| the mean mirror, up to the 90% | |
+|---|---|
+| link | receiving 94% of the time at full rate, sending 89%; 89.2% of the updates' bytes crossed it |
+| computing | 0.42 cores, or 1.59 us per update; 1.75 of 3 cores with the tunnel and the harness |
+| disk | 11% busy; a thread waited for it 7% of the time |
+| waiting | some task waited for a core 41% of the time; all threads slept 47% of the time |
+
+**Why the last was last.** Its machine lost up to 0.3 cores for a few seconds, in which it received 750 Mbit/s. It then all but stopped uploading, and finished 0.5 s after the median.
+
+No mirror relapsed. The survivors answered every read, with a visibility p99 of 0.82 s. Authorities sent 0.12% of the herd's bytes, and 4.4% crossed zones. The largest mirror had 1,014 MiB resident.
+
+### What stands between 51.1 s and the limit
+
+| cost | seconds | evidence |
+|---|---|---|
+| the limit at 88% of the bytes | 46.7 | |
+| the link carried 89.2% | 0.6 | The count includes manifests, announcements and 0.7% of duplicates. |
+| the start | 1.4 | 170, 606, 866, 928 and 958 Mbit/s in the first five seconds: a process start, handshakes, and the first imports from other zones. |
+| the plateau | 1.2 | 974 Mbit/s, where `iperf3` got 999. The herd's uplinks carried 945. |
+| the end | 0.7 | The last second carried 394 Mbit/s: the last commit, the feed, and a probe. |
+| the tail | 0.5 | One machine, above. |
