@@ -141,6 +141,39 @@ produces exactly that form. That costs a mirror's peers a rejected reply, and ne
 
 The cache's gain is that of a small herd. Among 56 followers nearly every chunk is still lacked by one, so we expect the cache of a large herd to stay full.
 
+### Results
+
+`b1117c86` on a quiet 32-core virtual machine without AVX-512, in three rounds that alternated with `c8a83d6`. 54 GB of its memory had been written once before them. Every answer was checked, except in the straggler's runs, which end the harness early.
+
+| | Runs | Result | Target |
+|---|---|---|---|
+| Herd, us per update | 2.07, 1.93, 1.88 against 3.66, 3.09, 3.65 | **0.53** | 0.5, **missed** |
+| Live, us per update | 4.63, 4.60, 4.36 against 10.54, 10.81, 10.12 | **0.44** | 0.4, **missed** |
+| A member with a fifth of three cores, s | 16.2, 16.3, 15.7 against medians of 14.4, 14.5, 14.4 | **1.12**, 1.13, 1.09 | 1.1, **missed** twice |
+| A lone catch-up of 12 million updates on one core, s | 7.9, 8.0, 8.6 | 1.50 million/s | `ab818bb`, **missed** |
+| Four mirrors of four cores without link caps, on tmpfs; the median's s | 5.93, 6.15, 6.28 | 1.95 million/s | 2 million, **missed** twice |
+| The same under `prlimit --data=1073741824` | 6.98, 6.32, 6.69 | at most 529 MiB | met; not under a control group |
+| The same without that limit, on one disk | 33.7, 35.8, 25.6, or 0.81, 0.76 and 1.06 GB/s in all | 47, 48 and 63% of `fio` | 80%, **missed** |
+| Their peak memory, with 10 million accounts | 1,142 to 1,281 MiB | | 1.5 GiB, met |
+
+`fio` ran four direct sequential writers of 4 MiB blocks, for 6 GB, and reached 1.73, 1.58 and 1.70 GB/s.
+
+An earlier build of this pass alternated with `ab818bb` on another such machine. Its lone catch-up took 7.35, 7.67 and 7.97 s against 7.78, 6.88 and 6.58, or 11% longer at the median.
+That build also had the batching that is [rejected below](#what-failed-1), and its herd took 2.84 us at the machine's first use of its memory, and then 1.71 twice.
+
+On the loaded machine, one run each: a herd of eight on 100 Mbit/s links received 88.9% of the updates' bytes with random memos and 10 million accounts, and was current after 15.0 s. `scenarios/herd/text-memos.toml`, with the same backlog
+and a million accounts, received 41.0% in 7.4 s.
+
+### What stands in the way
+
+| Miss | Cause and measurement |
+|---|---|
+| Herd, by 0.1 us | The last 60 checkpoints are not batched. The build that batched them took 1.71 us, but it differed in other commits and ran on another machine. |
+| Live, by 0.4 us | The table above has no large item that can go. The state root, the updates' digests and the chunks' digests are 400 ns with AVX-512, and take twice as long with AVX2. The rest is 190 wake-ups a second and a dozen items of under 3%. |
+| One core, by 11% | The replica is bound by its CPU time: 631 ns per update against 565, at the median. rustls's copies, which `ab818bb` did not make, and the check of the genesis keys are the known differences. Not profiled on that CPU. |
+| The shared disk | Status named `disk` in 11 of 12 samples. The mirrors write 27 GB in pieces of about one chunk, out of order and with fsyncs, and `fio` 6 GB in order. Neither difference was measured alone. |
+| The straggler | At about 1.9 us per update, its link's 250,000 updates/s need 0.48 of its 0.6 cores, and two of its threads often share one core. |
+
 ### What failed
 
 - **Evicting a chunk once three quarters of the followers have it.** Not built: a quarter of all requests come after that point, and each would cost a read and an encoding.
