@@ -84,6 +84,22 @@ Declining catch-ups did not save the starved survivors. The median one answered 
 **The questions.** A mirror now stops waiting for slow peers while its link is idle, and a survivor sheds uploads as soon as its reads are at risk. Does the outage of 600 s, which failed outright at first, meet its targets?
 And does the distant herd? The same 192 machines run one after the other.
 
+No promise was violated in 712,337 and 278,476 answers. The herd's hosts stole 0.02 cores.
+
+| seconds after the restart | floor | first update | 99% of the bytes, half | stays `current`: half, 90%, last | target | relapses | survivors' reads until then |
+|---|---|---|---|---|---|---|---|
+| zone outage of 600 s, with the attackers | 53.5 | 1.4 | 54.9 | 56.0, 56.7, **58.3** | 69.6, met | 30 | **96.4%** |
+| outage of 180 s, across 200 ms | 16.1 | 3.0 | 20.0 | 20.7, 21.2, **22.4** | 21.3, missed | 3 | 100% |
+
+**The zone outage.** The six authorities signed after 62.1 s, against a target of 107. The mean mirror received at 86% of its link and sent at 93%, since it also serves the attackers; it used 0.41 cores, and a thread waited for the disk 7% of the time.
+Every mirror had answered by 56.5 s; the last ones then relapsed.
+
+The survivors still miss 99.9%: they answered 98.0% from the return to the end of the run. Six answered 31 to 68% during the return, and the other 74 answered 99.94%.
+Those six are the ones that share their two cores and their link with a mirror that poses as lagging. They now upload only 7 to 61 Mbit/s, so the shedding works, but their machines lose 0.3 to 0.4 cores and are saturated by the neighbor's downloads.
+We expect that a machine for each attacker would pass, and did not run that. No rule limits how much a mirror that claims to lag may download.
+
+**Across 200 ms** every mirror had answered by 21.4 s, and the last one then relapsed. The first update takes 3 s, which is 15 round trips. Dialing the lanes together, or remembering peers across a restart, would save some of them; neither is built.
+
 ## A herd at the peak, across a change of the committee
 
 `scenarios/scale/peak-herd-189.toml` ran on the [machines of the peak](peak-on-separate-machines.md) and 84 more, with that entry's paced build. 100 mirrors on four cores return after 180 s.
