@@ -189,3 +189,8 @@ and a million accounts, received 41.0% in 7.4 s.
 | Caching the chaining value in the middle of each leaf | a fifth of the state root, or 4% of a live mirror | A second kind of node in the tree, and 2.5 MB in each copy |
 | Feed updates as slices of their frame | 1.5% of a live mirror | The pool would have to count whole frames |
 | Delaying writes until a run of chunks is complete | 70 ns in a herd of eight | With 32 sources, a run's chunks arrive 60 ms apart |
+
+## A lone mirror on four cores
+
+`bench catch-up --updates 12000000 --accounts 10000000 --seed 7` alternated three times on a quiet 32-core machine. eeee5dad took 3.03, 2.29 and 2.32 million updates/s, and c8a83d6 1.46, 1.48 and 1.39.
+Peak memory rose from about 320 to 620 MiB, and a restart fell from 0.6 to 0.3 s. The p99 of `as_of` reads just after the catch-up rose from 0.9 to 6 ms; that is not traced.
